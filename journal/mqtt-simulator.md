@@ -152,3 +152,23 @@ Most early violations were the model's or the simulator's.
   also fixed the seeds 377 and 595 with shard keys at 89f7e3db. A copy whose position no client has seen is still unknown, and could cause such a false violation.
 - After a lost SUBACK with Retain Handling 1, a later retained message may be owed only live (seed 1435). A first correction then required neither copy. The model
   now requires one of them, or a gap notice that covers the live one; it had forgotten the notices of earlier connections.
+
+## Seed 872
+
+At b6654131 it failed with "Session Present is 1 after a DISCONNECT with an expiry of 0". The model was wrong: that session had ended, and the flag stood for a new one.
+
+| Time | Event |
+|---|---|
+| 2.5817 s | A DISCONNECT with an expiry of 0 ends the session |
+| 2.6729 s | The next connection sends its CONNECT and two SUBSCRIBEs at once |
+| 2.6831 s | It sends five publishes, still without a CONNACK |
+| 2.6839 s | Session Present = 0 reaches its host, and it resets the connection without reading. The gateway has handled the first PUBLISH after TCP's acknowledgment of that CONNACK |
+| 2.7839 s | The third connection gets Session Present = 1, and only messages that follow the second one's SUBSCRIBEs |
+
+MQTT-3.2.2-3 requires that 1, since the second connection was accepted and its session exists. The [manual](../docs/mqtt.md#when-a-session-ends) repeats the 0 only until
+a client has subscribed and has sent any packet after a CONNACK, and says that the gateway cannot tell whether that was read. This is [K1b](bugs/bug-K1b-subscribe-with-an-unread-connack.md).
+The model had assumed that no packet of a broken handshake could confirm a session after an ended one. `simnet` acknowledges at once, so it has the case more often than TCP,
+where the acknowledgment must overtake the PUBLISH, or the gateway or the client must read late.
+
+The model now accepts the new session only if an unread Session Present = 0 reached the client's host, that connection has a SUBSCRIBE, and a packet that was sent after the CONNECT's
+instant can have arrived after that CONNACK. It then also checks that the 0 was permitted, that the old subscriptions deliver nothing, and that the new session expires.

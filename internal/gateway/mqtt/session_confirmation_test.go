@@ -151,6 +151,29 @@ func TestSubscribeWithAnUnreadConnackHidesNoGap(t *testing.T) {
 	knownbug.Expect(t, "K1b", isPresent, "Session Present = %t", isPresent)
 }
 
+// A client that has read its CONNACK and SUBACK sends the same packets, and must keep its subscription.
+func TestPipelinedSubscribeAndALaterPublishConfirmASession(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	ended := c.connect(0, "driver", withSession(600))
+	ended.subscribe("fares")
+	ended.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32)}})
+	ended.expectPlainClose()
+
+	unread := c.dial(0)
+	unread.send(makeConnect("driver", withSession(600)))
+	unread.send(makeSubscribe(1, packets.SubOptions{Topic: "offers", QoS: 1}))
+	c.run(500 * time.Millisecond)
+	unread.send(&packets.Publish{Topic: "location"})
+	c.run(100 * time.Millisecond)
+	unread.closeSocket()
+
+	dispatch := c.connect(1, "dispatch")
+	dispatch.publish("fares", "of the ended session")
+	dispatch.publish("offers", "of the new session")
+	c.resume(1, "driver", withSession(600)).expectPayloads("of the new session")
+}
+
 func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	dispatch := c.connect(1, "dispatch")

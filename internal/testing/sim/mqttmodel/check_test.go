@@ -247,7 +247,81 @@ var willCases = []ruleCase{
 	}},
 }
 
+// endSession has the client subscribe, and then send a DISCONNECT with an expiry of 0.
+func (c *scriptedClient) endSession() {
+	c.openAndSubscribe(0)
+	c.add(Sent, Packet{Type: Disconnect, EndsSession: true})
+	c.close()
+	c.script.wait(time.Second)
+}
+
+// brokenHandshake is a connection that a client resets without reading its Session Present = 0.
+type brokenHandshake struct {
+	omitsSubscribe bool
+	// publishDelay is the time from the CONNECT and the SUBSCRIBE to a PUBLISH, and connackDelay that to the CONNACK.
+	publishDelay, connackDelay time.Duration
+}
+
+// confirmingHandshake has its PUBLISH in transit when the CONNACK arrives.
+var confirmingHandshake = brokenHandshake{publishDelay: 10 * time.Millisecond, connackDelay: 11 * time.Millisecond}
+
+func (c *scriptedClient) breakHandshake(handshake brokenHandshake) {
+	s, connect := c.script, c.connect
+	c.Connection = NewConnection("gateway", s.now)
+	c.record.Connections = append(c.record.Connections, c.Connection)
+	c.Transfers = []Transfer{{s.now, Sent, &connect}}
+	if !handshake.omitsSubscribe {
+		subscribe := Packet{Type: Subscribe, ID: 9, Filters: []Filter{{Text: "idle"}}}
+		c.Transfers = append(c.Transfers, Transfer{s.now, Sent, &subscribe})
+	}
+	s.lastSerial++
+	publish := Packet{Type: Publish, Topic: testTopic, Payload: "queued", Serial: s.lastSerial}
+	c.Transfers = append(c.Transfers, Transfer{s.now + handshake.publishDelay, Sent, &publish},
+		Transfer{s.now + handshake.connackDelay, Discarded, &Packet{Type: Connack}})
+	s.wait(handshake.connackDelay)
+	c.BrokenAt = s.now
+	c.close()
+}
+
+// makeUnconfirmedCase permits Session Present = 1 after confirmingHandshake, and not after unconfirmed.
+func makeUnconfirmedCase(name string, unconfirmed brokenHandshake) ruleCase {
+	return ruleCase{name, RuleSessionEnded, func(_ *script, rider *scriptedClient, isWrong bool) {
+		rider.endSession()
+		rider.breakHandshake(choose(isWrong, confirmingHandshake, unconfirmed))
+		rider.reopen(time.Second, true)
+	}}
+}
+
 var sessionCases = []ruleCase{
+	makeUnconfirmedCase("a PUBLISH alone confirms a session", brokenHandshake{
+		omitsSubscribe: true, publishDelay: 10 * time.Millisecond, connackDelay: 11 * time.Millisecond,
+	}),
+	makeUnconfirmedCase("packets before the CONNACK confirm a session", brokenHandshake{
+		publishDelay: 9 * time.Millisecond, connackDelay: 11 * time.Millisecond,
+	}),
+	makeUnconfirmedCase("packets beside the CONNECT confirm a session", brokenHandshake{connackDelay: time.Millisecond}),
+	{"an unread CONNACK discards a session", RuleSessionKept, func(_ *script, rider *scriptedClient, isWrong bool) {
+		if isWrong {
+			rider.openAndSubscribe(0)
+			rider.close()
+		} else {
+			rider.endSession()
+		}
+		rider.breakHandshake(confirmingHandshake)
+		rider.reopen(time.Second, true)
+	}},
+	{"an unread CONNACK's session never ends", RuleSessionEnded, func(_ *script, rider *scriptedClient, isWrong bool) {
+		rider.endSession()
+		rider.breakHandshake(confirmingHandshake)
+		rider.reopen(choose(isWrong, time.Minute, 2*time.Hour), true)
+	}},
+	{"an ended subscription delivers", RuleSubscribed, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.endSession()
+		rider.breakHandshake(confirmingHandshake)
+		rider.reopen(time.Second, true)
+		s.publish(false, "a")
+		rider.receiveAtQoS0(choose(isWrong, nil, []string{"a"})...)
+	}},
 	{"a session outlives its expiry", RuleSessionEnded, func(_ *script, rider *scriptedClient, isWrong bool) {
 		rider.openAndSubscribe(0)
 		rider.reopen(choose(isWrong, time.Minute, 2*time.Hour), true)

@@ -18,7 +18,8 @@ const (
 // session replays the connections of one client in order.
 type session struct {
 	*checker
-	// current is being replayed, and accepted is the latest connection before it that got a CONNACK, or nil.
+	// current is being replayed, and accepted is the latest connection before it that got a CONNACK, or nil. An unread
+	// one counts only if it may have begun the session (findConfirmedConnack).
 	current, accepted *connection
 	// startedAt precedes the CONNECT that began the session.
 	startedAt time.Duration
@@ -81,7 +82,7 @@ func (s *session) beginConnection(c *connection) {
 		s.isConfirmed = true
 		s.handleLoss()
 	default:
-		s.checkAbsentSession()
+		s.checkAbsentSession(c.acceptedAt)
 		s.restartSession()
 	}
 }
@@ -145,14 +146,14 @@ func (s *session) haveFinalDeliveriesEnded() bool {
 	return (isClosedByServer && knownAt < dialedAt) || knownAt+time.Minute < dialedAt
 }
 
-func (s *session) checkAbsentSession() {
+func (s *session) checkAbsentSession(connackAt time.Duration) {
 	c, previous := s.current, s.accepted
 	if !s.isConfirmed || c.connect.CleanStart || slices.ContainsFunc(s.listAttempts(), (*connection).mayEndSession) {
 		return
 	}
 	expiresAt := previous.earliestEnd + previous.connect.SessionExpiry
-	if c.acceptedAt < expiresAt && !s.mayEndByGap(c.acceptedAt) && !s.hasLoss(s.startedAt, c.acceptedAt) {
-		s.report(RuleSessionKept, c, c.acceptedAt, "Session Present is 0 without a gap, and the expiry is at %s", expiresAt)
+	if connackAt < expiresAt && !s.mayEndByGap(connackAt) && !s.hasLoss(s.startedAt, connackAt) {
+		s.report(RuleSessionKept, c, connackAt, "Session Present is 0 without a gap, and the expiry is at %s", expiresAt)
 	}
 }
 
@@ -165,8 +166,15 @@ func (s *session) restartSession() {
 }
 
 // handleBrokenHandshake takes a connection whose CONNACK the client has not read. Its pipelined packets can confirm a
-// new session, unless the shard remembers that a persistent one with subscriptions has ended.
+// new session. If the shard remembers that a persistent one with subscriptions has ended, only those that
+// findConfirmedConnack describes can.
 func (s *session) handleBrokenHandshake() {
+	if connackAt := s.findConfirmedConnack(); connackAt != Never {
+		s.checkAbsentSession(connackAt)
+		s.restartSession()
+		s.accepted = s.current
+		return
+	}
 	isSent := func(transfer Transfer) bool { return transfer.Direction == Sent }
 	if s.accepted == nil || !slices.ContainsFunc(s.current.Transfers[1:], isSent) {
 		return
@@ -181,6 +189,29 @@ func (s *session) handleBrokenHandshake() {
 		sub.state, sub.isNew = stateUncertain, true
 		sub.resetStreams()
 	}
+}
+
+// findConfirmedConnack returns the arrival of an unread Session Present = 0, if the server may have got the same
+// packets as from a client that has read it: a SUBSCRIBE, and any packet once that CONNACK was at the client's host.
+// A packet that was sent together with the CONNECT never counts as the second. Otherwise it returns Never.
+func (s *session) findConfirmedConnack() time.Duration {
+	c := s.current
+	connackAt, lastSentAt, hasSubscribed := Never, c.Transfers[0].Time, false
+	for _, transfer := range c.Transfers {
+		switch {
+		case transfer.Direction == Sent:
+			lastSentAt, hasSubscribed = transfer.Time, hasSubscribed || transfer.Type == Subscribe
+		case transfer.Type == Connack && transfer.Reason == 0 && !transfer.SessionPresent:
+			connackAt = transfer.Time
+		}
+	}
+	if c.connect.CleanStart || !hasSubscribed || lastSentAt == c.Transfers[0].Time || connackAt == Never {
+		return Never
+	}
+	if max(lastSentAt, c.StalledUntil)+s.MaxDelay < connackAt && s.isFaultFree(c.DialedAt, connackAt) {
+		return Never
+	}
+	return connackAt
 }
 
 // handleLoss follows Session Present = 1. Beyond f, a session has only what a surviving replica had, and must end.
