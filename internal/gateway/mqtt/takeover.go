@@ -31,8 +31,6 @@ const (
 	noticeRetryInterval = time.Second
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
 	maxClockOffset = time.Second
-	// maxForgottenConnectionCount is the number of a session's connections that an inherited record may lack.
-	maxForgottenConnectionCount = 1024
 )
 
 // claimSession takes the session from stored, the decoded record in current, or creates it if stored is nil.
@@ -43,8 +41,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		stored.convertFromVersion5(h.client.server.gateway.Cluster.ShardCount)
 	}
 	if stored != nil && version.IsInherited() {
-		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
-		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
+		h.skipForgottenCounters(stored, h.client.server.gateway.Routes.GetRoute(h.session.shard).Generation)
 		// A receipt may have been released, and its message may be lost. So it only lends its counter to a publish with
 		// the DUP flag and its digest.
 		stored.receipts = slices.DeleteFunc(stored.receipts, func(next *receipt) bool { return next.digest == 0 })
