@@ -73,6 +73,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI9-8](bugs/bug-CLI9-8-late-puback-of-a-failed-call.md) | fixed | After a reconnect, the PUBACK of a failed call acknowledged its repetition | `TestPubackOfAFailedCallAcknowledgesNoRepetitionAfterAReconnect` |
 | [CLI9-9](bugs/bug-CLI9-9-retry-request-after-its-puback.md) | fixed | A retry request that followed its PUBACK was ignored | `TestRetryRequestThatWaitsForAReplayMakesADeadLetter`, `TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged`, `TestSlowCallOfAResumedMemberDelaysNoOtherTopic`, `TestCopiesOfAcknowledgedMessagesAreBoundedAndFreed`, `TestRetryRequestAfterItsPubackIsAnError` |
 | [CLI9-9b](bugs/bug-CLI9-9b-request-dropped-in-a-replay.md) | open | MQTT.js drops a queued retry request whose PUBACK it has sent | `TestRetryRequestThatItsClientDropsInAReplayIsHonored` |
+| [CLI10-1](bugs/bug-CLI10-1-member-that-ignores-probes.md) | open | The replay of a member that ignores probes lasts until its next ping | `TestIdleMemberThatIgnoresProbesGetsNoDeadLetter` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |

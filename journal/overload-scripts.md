@@ -30,3 +30,16 @@ One run of each was incomplete. On a busy machine, it failed 3 of 16 runs of tha
 
 No series ran, since the script of the two slow hosts still [failed 8 of 54 runs](second-slow-host.md#why-it-was-removed), with pauses of up to 15 s. Three passing runs would have been luck.
 Slow brokers are what decided the earlier fleets, so the million phones wait for that fix ([DSN-2b](bugs/bug-DSN-2b-shards-of-two-slow-hosts-can-collapse.md)).
+
+## At 6fce807d
+
+This commit has [both later changes](second-slow-host.md) for two slow hosts. Five scripts ran at a time on an idle machine of 32 cores, each on its own CPUs. All 27 controls passed.
+
+| Scenario | Three runs |
+|---|---|
+| A zone's loss and return on capped links (DSN-1) | 1.05; 0.12; 0.27 s |
+| The same without a repair (DSN-4) | 0.34; 0.33; 0.11 s |
+| Two slow hosts (DSN-2) | **2.02; 2.30;** 1.47 s |
+| LIM-4, LIM-6, LIM-7, LIM-8, TOP-3, TOP-4 and TOP-5 | Each passed three times |
+
+Two runs of one script failed, so no fleet ran with this commit.

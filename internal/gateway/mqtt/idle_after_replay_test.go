@@ -104,3 +104,18 @@ func TestIdleMemberWhoseEarlierRequestLacksTheDuplicateFlagGetsNoDeadLetter(t *t
 	deadLetters := getDeadLetters()
 	knownbug.Expect(t, "LAS9-2b", deadLetters == "[0:unconfirmed]", "the dead letters are %s, expected []", deadLetters)
 }
+
+// The packets are those of Paho Python 2 with manual_ack, which answers no PUBREL of an unused identifier.
+func TestIdleMemberThatIgnoresProbesGetsNoDeadLetter(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	getDeadLetters := c.recordDeadLetters()
+	worker, calls := c.resumeMember(1)
+	worker.handleProbes(func(*packets.Pubcomp) {})
+	worker.publishResult("result", true)
+	worker.send(&packets.Puback{PacketID: calls[0].PacketID})
+	c.run(10 * time.Second)
+	worker.closeSocket()
+	deadLetters := getDeadLetters()
+	knownbug.Expect(t, "CLI10-1", deadLetters == "[0:unconfirmed]", "the dead letters are %s, expected []", deadLetters)
+}
