@@ -6,6 +6,30 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 An unmet one is a speed target that only a benchmark shows.
 [final-list.md](final-list.md) says why the bugs of d4d5e483 stayed open; the later ones' files say it themselves.
 
+## Outcomes since 9bf675b9
+
+- **Tried and failed, or fixed only in part (34):** CAT-1, CLI7-3b, CLI9-7b, DSN-1b, DSN-2b, K29, K33, K37, K41, K43, K44, K45, K47, K48, K53, K54, LIM-3c,
+  LIM-8, MOB-4c, MQT9-3b, MQT9-7c, PAU-2, PAU-4, PAU-5, SAT-1, UNL-21, UNL-25c, UNL-31c, UNL-43, UNL-46, UNL-47, WPA-1b, WPA-1c, WPA-3.
+- **No fix is possible, by the argument in the file (21):** ADM-2c, ADM-3d, CLI9-9b, CLI10-1, HOS9-3b, K1b, K3, K9f, K26b, K42, LAS9-2b, MOB-4b, MQT7-2c,
+  PAH-1b, PAH-2, PHO-7b, PHO-14, RTY-3b, UNL-14, UNL-40b, YCO-3c.
+- **Not reached: what remains had no real attempt (7):** API-10b, GRP7-6d, HOS9-2b, HOS9-3c, MOB-6b, PAU-15b, UNL-34.
+- **Fixed, including bugs that other fixes had caused (262):** ADM-14b, ADO-3, ADO-5, API-1, API-2, API-4b, API-5, API-7, API-9, API-14, API-15, ARC7-1, ARC7-2,
+  ARC7-3, ARC7-4, ARC7-5, CLI7-1, CLI7-2, CLI7-2b, CLI7-3, CLI7-4, CLI7-5, CLI9-1, CLI9-3, CLI9-4, CLI9-5, CLI9-6, CLI9-7, CLI9-8, CLI9-9, COG-1, COG-2, COG-3,
+  COG-4, COG-5, COG-6, COG-7, COG-8, COG-9, COG-9b, COG-9c, COG-10, COG-11, COG-12, DSN-1, DSN-1c, DSN-1d, DSN-2, DSN-3, DSN-3b, DSN-4, DSN-L4, DSN-P1, DUR-1,
+  DUR-2, DUR-3, DUR-4, DUR-5, DUR-6, DUR-7, DUR-8, DUR-9, DUR-10, DUR-11, FIE-1, FIE-2, FIE-3, FIE-4, FIE-5, FIE-6, FIE-7, FIE-8, FMQ-4c, GRP7-1, GRP7-1b,
+  GRP7-1c, GRP7-2, GRP7-3, GRP7-4, GRP7-5, GRP7-6, GRP7-6b, GRP7-6c, GRP7-6e, GRP7-7, GRP8-1, GRP8-2, GRP8-6, GRP9-1, GRP9-2, GRP9-3, HOS9-1, HOS9-2, HOS9-3,
+  HOS9-4, HOS9-5, HOS9-6, HST-P0, K9e, K61, LAS9-1, LAS9-2, LEAD-4, LEAD-5, LEAD-6, LEAD-8, LED-1, LIM8-1, LIM8-2, LIM8-3, LIM-3, LIM-3b, LIM-4, LIM-5, LIM-6,
+  LIM-7, LIM-8b, MOB-1, MOB-2, MOB-3, MOB-4, MOB-5, MOB-6, MOB-7, MOB-8, MOB-9, MOB-10, MQT7-1, MQT7-2, MQT7-2b, MQT7-3, MQT7-4, MQT9-3, MQT9-4, MQT9-5, MQT9-7,
+  MQT9-7b, OPE-1, OPE-2, OPE-3, OPE-4, OPE-5, OPE-6, OPE-7, OPE-8, OPE-9, OPR7-1, OPR7-2, OPR7-3, OPR7-3c, OPR7-4, OPS7-1, OPS7-2, OPS7-3, OPS7-5, OPS7-7,
+  OPS9-1, OPS9-2, OPS9-3, OPS9-4, OPS9-5, OPS9-6, OPS9-7, OPS10-1, OPS10-2, OPS10-3, PAC9-1, PAU-7b, PAU-8, PAU-12, PAU-14, PAU-17, PRF-1, PRF-3, PRF-4, PRF-5,
+  RCK-1, RCK-2, RCK-4, REC7-1, REC7-2, REC7-3, REC9-1, REC9-2, REC10-1, REC10-2, REG-2, REL-1, REL-1b, REL-2, RTR-1, SAV7-1, SAV7-2, SAV7-3, SAV7-3b, SAV7-4,
+  SAV7-5, SAV7-6, SDK10-1, SES8-1, SIM-EXP, SIM-LAT, STA9-1, STA9-1b, STA9-1c, STA9-2, STA9-3, STA9-4, STA9-5, STA9-6, STP-1, TOP-1, TOP-1b, TOP-3, TOP-4,
+  TOP-5, UNL-3, UNL-4, UNL-4b, UNL-5, UNL-5b, UNL-5c, UNL-9, UNL-10, UNL-12, UNL-13, UNL-15, UNL-16, UNL-17, UNL-20, UNL-24, UNL-25b, UNL-27, UNL-28, UNL-29,
+  UNL-29b, UNL-30, UNL-31, UNL-31b, UNL-32, UNL-32b, UNL-33, UNL-37, UNL-38, UNL-39, UNL-40, UNL-41, UNL-42, UNL-42b, UNL-45, UNL-49, UNL-53, UPG-4b, WEB-1,
+  WEB-2, WEB-3, WEB-4, WEB-5, WEB-6, WEB-6b, WEB-7, WEB-7b.
+
+## All bugs
+
 | ID | State | What happened | Tests |
 |---|---|---|---|
 | [ADM-1](bugs/bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
@@ -832,7 +856,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [YCO-2](bugs/bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
 | [YCO-3](bugs/bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
 | [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | fixed | A replica that reached no member with a purge served the purged messages | `TestIsolatedReplicaServesNoPurgedMessage`, `TestLoneSurvivorAppliesAPurgeBeforeTheInheritance`, `TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt` |
-| [YCO-3c](bugs/bug-YCO-3c-replica-cut-off-from-the-catalog.md) | open | A replica that is cut off from its leader and the catalog serves purged messages to a gateway without that leader | `TestReplicaWithoutTheCatalogOrAPeerServesNoPurgedMessage` |
+| [YCO-3c](bugs/bug-YCO-3c-replica-cut-off-from-the-catalog.md) | open | A replica that is cut off from its leader and the catalog can serve purged messages | `TestReplicaWithoutTheCatalogOrAPeerServesNoPurgedMessage` |
 | [YMQ-1](bugs/bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
 | [YMQ-2](bugs/bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway | `TestLatePublishesDoNotFillTheGateway` |
 | [YMQ-3](bugs/bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end | `TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill` |

@@ -1,6 +1,7 @@
 # ADM-2c: old voters that stay cut off from the rebuilt catalog for 30 s acknowledge publishes
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestRecreationWithoutASurvivorProceedsAfterTheTimeout` in `internal/catalog/control`
 - **Known issue:** If most old voters start with their directories after `recover --catalog`, and reach no other broker for 30 s, they acknowledge publishes that are then lost. So are the bans and rules that they confirm at any time before that contact. Empty the named brokers' directories before they start.
 

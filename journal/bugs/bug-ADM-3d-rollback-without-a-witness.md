@@ -1,6 +1,7 @@
 # ADM-3d: a rollback of the catalog goes unnoticed until a broker with a lost change returns
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestRollbackWithoutAReachableWitnessIsReported` in `internal/catalog`
 - **Known issue:** If most catalog voters start from restored volume snapshots without `--restored`, the later changes are undone. `status` reports that only once a broker that has seen one of them reaches the catalog. Use empty directories instead, or restore a backup of the whole cluster.
 

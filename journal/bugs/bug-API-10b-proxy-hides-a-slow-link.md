@@ -1,6 +1,7 @@
 # API-10b: behind a buffering proxy, an answer waits for the proxy's buffer
 
 - **State:** open
+- **Outcome:** not reached
 - **Test:** `TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart` in `internal/gateway/mqtt`
 - **Known issue:** If a client on a slow link catches up through a proxy that buffers, its answers and other topics wait for up to twice that buffer: about 15 s at 256 kbit/s. Use a separate connection for the catch-up.
 

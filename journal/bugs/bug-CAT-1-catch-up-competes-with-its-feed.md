@@ -1,6 +1,7 @@
 # CAT-1: a filter's catch-up competes with its own feed
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestFilterCatchesUpWithAFeedOfHalfItsLink` in `internal/testing/sim`
 - **Known issue:** A filter that has fallen behind catches up slowly while its traffic takes over half of its gateway's link, and another subscriber there keeps up with the same filter. It may not catch up if a few shards have that traffic. If that lasts, it gets an `expired` gap.
 

@@ -1,6 +1,7 @@
 # DSN-1b: a zone's return can overload capped links
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestZoneReturnsOnFullLinks` in `internal/testing/sim`
 - **Known issue:** If the brokers' links are about 90% full on average, or one is 95% full, a lost zone's return can overload them. Deliveries then pause for 2 to 15 s, and publishes can be refused. On real processes whose fullest link was 95% full, 1 of 8 runs paused for over 2 s.
 

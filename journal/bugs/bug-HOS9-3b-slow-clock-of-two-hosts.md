@@ -1,6 +1,7 @@
 # HOS9-3b: a wrong clock delays the expiry of saved messages while a host is missing
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestSlowWallClockOfOneOfTwoStartedHostsDelaysNoExpiry` in `internal/testing/sim`
 - **Known issue:** After a stop of all nodes, a saved message can arrive after its expiry if a wall clock is behind and fewer than 2f+1 machines have started. So can one that was published while a clock was ahead and its gateway had seen fewer machines than that. Repair a clock that `status` reports.
 

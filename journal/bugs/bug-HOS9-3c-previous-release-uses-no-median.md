@@ -1,6 +1,7 @@
 # HOS9-3c: a gateway of the previous release expires saved messages by one wall clock
 
 - **State:** open
+- **Outcome:** not reached
 - **Test:** `TestPreviousReleaseDropsNoSavedMessageAfterAStartWithAWrongClock` in `internal/testing/sim`
 - **Known issue:** If all nodes stop during an upgrade, a gateway of the previous release can drop a saved message early or deliver it late, by the clock error of the first node to start. The same holds for a message that was published through such a gateway with a wrong clock. Repair the clocks, or finish the upgrade first.
 

@@ -1,6 +1,7 @@
 # K1b: a SUBSCRIBE beside an unread CONNACK hides a gap
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestSubscribeWithAnUnreadConnackHidesNoGap` in `internal/gateway/mqtt`
 - **Known issue:** If an MQTT client sends a SUBSCRIBE before it has read Session Present = 0, that or a later packet reaches the gateway once the CONNACK has arrived, and the connection ends with it unread, the next CONNACK says 1 and the gap goes unreported. Subscribe only after the CONNACK.
 

@@ -1,6 +1,7 @@
 # K26b: a broker that restarts with too little memory leaves shards without redundancy
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated` in `internal/catalog/control`
 - **Known issue:** If a broker restarts with a `--memory-limit` too low for its replicas, and no other machine has room, some shards lack a replica until messages expire or are purged. `status` reports `no_room`.
 

@@ -1,6 +1,7 @@
 # K29: leaders rotate on saturated slow links
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` in `internal/testing/sim`
 - **Known issue:** On saturated links of about 100 kB/s, one failover can take several elections. A snapshot never ends over a link that is slower than its shard.
 

@@ -1,6 +1,7 @@
 # K3: `recover` of brokers that are cut off but running loses what they still acknowledge
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` in `internal/catalog/processtest`
 - **Known issue:** If `hivelane recover` names more than f running brokers of a group that are cut off together with a gateway, they go on acknowledging publishes that the new generation lacks. Starting copies of their data directories has the same effect, if those are block-level copies, or were made before `finalize` without the files' times.
 

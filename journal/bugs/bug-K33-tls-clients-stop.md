@@ -1,6 +1,7 @@
 # K33: with TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` and `TestStockClientsReconnectWithTLSAfterADrain` (Paho's part is an expected failure) in `internal/gateway/mqtt`
 - **Known issue:** With TLS, Paho Python 1.6.1 stops if a write fails, and libmosquitto stops if its gateway is killed after it has published or while it has an unacknowledged delivery; both also do so with Mosquitto. A drain can stop one that still writes after the gateway has waited 1 s for its acknowledgments. An idle libmosquitto subscriber now reconnects.
 

@@ -1,6 +1,7 @@
 # K37: a lost zone on a network with 200 ms of jitter pauses for over 2 s
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` in `internal/testing/sim`
 - **Known issue:** If each hop queues for up to 200 ms, the loss of a zone pauses delivery for over 2 s in half of the simulated runs, and for up to 3 s.
 

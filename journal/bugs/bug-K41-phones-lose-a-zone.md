@@ -1,6 +1,7 @@
 # K41: phones pause for over 2 s after a zone's loss
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestSuspectedConnectionPassesAWholeLostZone` in `internal/sdk/clientcore`, and `TestPhonesLoseAZoneBelowTheCapacity` in `internal/testing/sim`
 - **Known issue:** Without the load balancer, after the silent loss of one of three zones, up to 0.4% of its publishing phones dial five more silent gateways, and need about 3 s to reach a live one. The pauses of up to 5.5 s on a fleet at its peak were not measured again.
 

@@ -1,6 +1,7 @@
 # K42: a client that only listens leaves a silent machine at its keepalive
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestPhonesLoseAZoneBelowTheCapacity` and `TestListeningPhoneLeavesASilentGateway` in `internal/testing/sim`
 - **Known issue:** Without the load balancer, an MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. So does one whose reset from a crashed gateway is lost. Behind the balancer, that holds only for a silent balancer. The SDK's default keeps the 2 s.
 

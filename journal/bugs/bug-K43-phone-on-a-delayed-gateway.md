@@ -1,6 +1,7 @@
 # K43: a listening phone waits for a delayed gateway
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestListeningPhoneLeavesADelayedGateway` in `internal/testing/sim`
 - **Known issue:** If a gateway's traffic is delayed by over 1.1 s in both directions, its MQTT clients and listening phones pause for over 2 s. The load balancer should treat such a host as silent, which was not measured.
 

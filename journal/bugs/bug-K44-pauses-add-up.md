@@ -1,6 +1,7 @@
 # K44: the pauses of consecutive failures add up
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestPauseAfterThreeSilentGatewaysInARow`, `TestPauseAfterTwoCutOffGatewaysInARow` in `internal/testing/sim`
 - **Known issue:** If three or more gateways each fall silent just as a client has moved to them, the pauses add up: 0.9 s for each. Two that are cut off from the brokers in succession, but not from their clients, pause them for about 2.1 s.
 

@@ -1,6 +1,7 @@
 # K45: topics pause for a minute under a lasting cap
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestRestartedHostCatchesUpUnderALastingCap` in `internal/testing/sim`
 - **Known issue:** While the whole network carries only a small part of the load, single topics can pause for a minute or longer. A restarted host needs over 90 s to catch up in 2% of simulated runs. A silent failure then takes about 4 s to detect. At 8 Mbit/s the catalog once had no leader, which was not measured again and has no test.
 

@@ -1,6 +1,7 @@
 # K47: a new delay with a rising demand holds phones for seconds
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestNewDelayWithARisingDemandHoldsNoPhone` in `internal/testing/sim`
 - **Known issue:** If a gateway's round trip rises by over 300 ms while its phones' demand rises, deliveries take about 3.5 s at first. If that round trip also varies, it holds their messages for up to 4 s in each direction, for a minute or longer.
 

@@ -1,6 +1,7 @@
 # K48: a service falls behind after its round trip jumps
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestServiceKeepsUpAfterItsRoundTripJumps` and `TestNewDelayWithARisingDemandHoldsNoPhone` in `internal/testing/sim`
 - **Known issue:** A service that stays on a gateway whose round trip jumps to 360 ms falls about 3 s behind, and further if TCP's window is below its rate times that round trip.
 

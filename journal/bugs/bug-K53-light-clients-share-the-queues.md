@@ -1,6 +1,7 @@
 # K53: light clients wait in an overload
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestOverloadSlowsSubjectsEquallyAndNotALightClient` in `internal/gateway`
 - **Known issue:** In an overload, a light client's publishes wait in the brokers' queues behind those of the heavy ones: about 0.4 s, and up to 2 s at the onset. Only gateways with far more than 40,000 publishes/s each keep a shorter queue.
 

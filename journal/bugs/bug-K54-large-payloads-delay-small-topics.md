@@ -1,6 +1,7 @@
 # K54: large payloads delay small topics
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestLargeMessagesDelayNoSmallTopic` in `internal/testing/sim`
 - **Known issue:** A large message delays the small topics that share its links, by its transmission time on each hop: about 200 ms for 1 MiB at 100 Mbit/s.
 

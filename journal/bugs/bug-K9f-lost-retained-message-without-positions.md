@@ -1,6 +1,7 @@
 # K9f: beyond f, an MQTT 3.1.1 subscriber is not told of a lost retained message
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestLossOfATopicsOnlyRetainedMessageIsReported` and `TestSubackReportsThatARetainedMessageMayBeLost` in `internal/gateway/mqtt`
 - **Known issue:** If more than f replicas of a shard fail, a new MQTT 3.1.1 subscriber is not told that a retained message may be lost or stale. Without positions, MQTT 5 reports a possible loss only in the SUBACK, which covers no shard that answers later. `status` lists `messages_lost`; publish the current state again.
 

@@ -1,6 +1,7 @@
 # LIM-8: a host's return makes the busy survivors count as slow
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
 - **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 15 s, and up to 35 s in the first 25 s after its return. In 1 of 15 runs they still took 39 s afterwards.
 

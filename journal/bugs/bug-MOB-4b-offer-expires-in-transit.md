@@ -1,6 +1,7 @@
 # MOB-4b: a message that expires in the send window still arrives
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestOfferDoesNotExpireInTheSendWindow` in `internal/gateway/mqtt`
 - **Known issue:** On a slow link with a backlog, a written MQTT message waits for 1 to 2 s, and longer behind a proxy that buffers. It arrives even if it expires meanwhile, and its remaining expiry omits that wait. Put the deadline of a short offer into its payload too.
 

@@ -1,6 +1,7 @@
 # MOB-4c: an offer waits behind the backlog in a router's buffer
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestOfferPassesABacklogOnALinkWithALargeRouterBuffer` in `internal/gateway/mqtt`
 - **Known issue:** During a catch-up on a slow link with a large router buffer, TCP fills that buffer, and answers and other topics wait behind it: 13 s at 64 kbit/s with CUBIC. BBR on the gateway's host (`net.ipv4.tcp_congestion_control`) halves that.
 

@@ -1,6 +1,7 @@
 # MOB-6b: an own message that no gateway passes ends a session with No Local
 
 - **State:** open
+- **Outcome:** not reached
 - **Test:** `TestExpiredOwnWillOfADeadGatewayEndsNoSessionWithNoLocal` in `internal/gateway/mqtt`
 - **Known issue:** A client that is away for more than a window can get a needless gap for an own message on its No Local subscription: its will, if its gateway has stopped before that was published, or a publish to another topic just before its connection ended.
 

@@ -1,6 +1,7 @@
 # MQT7-2c: forgotten removals of similar topics are a gap without a record or a pin
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestForgottenRemovalsOfSimilarTopicsAreNoGapWithoutARecord` and `TestForgottenRemovalsStayExactAcrossShutdowns` in `internal/broker/topic`
 - **Known issue:** If a shard removes over 400 retained messages of similar topics, a latest-only subscriber that has missed an expired message can get a needless gap: after more than a window without a session or checkpoint, or on a filter that no rule makes latest-only.
 

@@ -1,6 +1,7 @@
 # PAH-2: Paho Python reports a refused publish as a success
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestPahoPythonPublishesWithCounters` in `internal/gateway/mqtt`
 - **Known issue:** In MQTT 5, Paho Python 1.6.1 calls `on_publish` for a refused publish as for a stored one, since it discards the reason code. That covers every refusal: a forbidden, invalid or oversized publish, a quota, full brokers, a failed condition and a counter out of order. Use a library that passes the code on, or MQTT 3.1.1, in which a refused publish gets no answer.
 

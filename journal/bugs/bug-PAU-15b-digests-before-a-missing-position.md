@@ -1,6 +1,7 @@
 # PAU-15b: a topic with an older digest waits while the home has no leader
 
 - **State:** open
+- **Outcome:** not reached
 - **Test:** `TestRetryContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` in `internal/testing/sim`
 - **Known issue:** If a worker returns from a pause of over 1.5 s and reports a success again, a retry or a backlog of that topic from before its return can wait while the group's home has no leader. That needs over 1,024 messages of the topic in between, or 16,384 on its shard, or the expiry of all of them.
 

@@ -1,6 +1,7 @@
 # PAU-2: several starved nodes pause delivery for just over 2 s
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestCappedBrokerBesideTwoStarvedOnes` in `internal/testing/sim`
 - **Known issue:** If all nodes are short of CPU time, a move of clients or a slow broker can pause delivery for up to 3.3 s, in about 1 of 100 simulated runs. With pauses of 200 to 400 ms on every node, a fifth of the runs exceed 2 s, by up to 4 s.
 

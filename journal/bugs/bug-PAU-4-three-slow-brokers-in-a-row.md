@@ -1,6 +1,7 @@
 # PAU-4: slow brokers in quick succession rarely pause for over 2 s
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestLeaderIsDelayedWhileItsPredecessorsQueueDrains` in `internal/testing/sim`
 - **Known issue:** If brokers become slow in quick succession, delivery pauses for up to 3.3 s in about 1 of 400 simulated runs.
 

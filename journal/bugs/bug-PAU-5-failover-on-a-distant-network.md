@@ -1,6 +1,7 @@
 # PAU-5: a failover takes over 2 s at a round trip above 280 ms
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestHostHangsAfterAllRoundTripsHaveJumped` in `internal/testing/sim`
 - **Known issue:** At a round trip of 280 ms or more between all hosts, a host's failure can pause delivery for over 2 s: up to 2.9 s at 380 ms.
 

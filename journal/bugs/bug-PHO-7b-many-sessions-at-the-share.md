@@ -1,6 +1,7 @@
 # PHO-7b: a subject at its share cannot always connect to nearly full brokers
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestSubjectWithManySessionsConnectsAboveItsShare` in `internal/gateway/mqtt`
 - **Known issue:** Once 75% of a broker's memory is in use, a subject at its share gets no MQTT connection with a will, and none on a shard that has four of its sessions and wills. It can remove retained messages on an open connection, or with the SDK or HTTP.
 

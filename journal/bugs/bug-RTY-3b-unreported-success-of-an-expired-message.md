@@ -1,6 +1,7 @@
 # RTY-3b: an unreported success of an expired message gives a needless notice
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` in `internal/gateway/group`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` in `internal/gateway/mqtt`
 - **Known issue:** If a gateway fails before it has stored an acknowledgment, and the message expires or is purged before it can be repeated, a group or an MQTT session gets a gap although it has missed nothing. Only an SDK worker that survives reports its success again. Keep a topic's retention above a group's longest call. A session is saved within 10 s, or a tenth of a shorter retention.
 

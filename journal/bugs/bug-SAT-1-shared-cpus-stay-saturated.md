@@ -1,6 +1,7 @@
 # SAT-1: nodes on shared CPUs stay saturated after a fault
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` in `internal/peer/link`
 - **Known issue:** If hundreds of gateways with clients share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 such gateways on 32 cores, one kill did so for the 20 s that were measured. Give brokers cores of their own, or a higher priority.
 

@@ -1,6 +1,7 @@
 # UNL-34: gateways without a common broker enforce a token's limits separately
 
 - **State:** open
+- **Outcome:** not reached
 - **Test:** `TestGatewaysWithoutACommonBrokerShareALimit` in `internal/peer/quota`
 - **Known issue:** While two gateways reach no common broker, each grants a subject its token's whole limits of connections and rates.
 

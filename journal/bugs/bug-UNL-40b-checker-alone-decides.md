@@ -1,6 +1,7 @@
 # UNL-40b: the balancer follows its checker's last answer, whatever else it knows
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestBalancerKeepsTheConnectionsOfHostsThatStallTogether` in `internal/node/supervisor`
 - **Known issue:** If overloaded hosts stall for 0.45 s, the balancer closes the phones of each, which adds to the load.
 

@@ -1,6 +1,7 @@
 # UNL-46: wide filters at their limit pause for over 2 s after a kill
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestWideFiltersAtTheirLimitContinueAfterAKill` in `internal/testing/sim`
 - **Known issue:** If a gateway with about 3,000 wide subscriptions dies, they pause for 2 to 5 s, and for 22 s more if publishers saturate the cluster. A new wide MQTT subscription also takes a log entry on every shard: 9,000 within 15 s delayed deliveries by up to 32 s without a fault, which has no test. Use shard keys.
 

@@ -1,6 +1,7 @@
 # UNL-47: a kill pauses 1,000 groups for over 2 s on nearly full CPUs
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestThousandGroupsContinueOnABusyGatewayAfterAKill` in `internal/testing/sim`
 - **Known issue:** If about 1,000 groups lose their gateway while the others have little spare CPU time, the last of them can wait for over 2 s: a gateway admits about 400 members per second.
 

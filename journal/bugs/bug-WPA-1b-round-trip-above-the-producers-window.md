@@ -1,6 +1,7 @@
 # WPA-1b: a round trip above 1.5 s throttles the SDK
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` in `internal/testing/sim`
 - **Known issue:** If the round trip between all hosts rises above about 1.5 s, a part of the publishes is refused although the network has capacity. At 1.8 s, 200 to 270 of 300 per second were acknowledged.
 

@@ -1,6 +1,7 @@
 # WPA-1c: gateways refuse publishes while a long round trip varies
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestOnsetOfALongDelayKeepsTheGoodput` in `internal/testing/sim`
 - **Known issue:** While the round trip between all hosts exceeds 1 s and varies, as in the first 15 to 20 s of a new delay, gateways refuse most publishes although the network has capacity.
 

@@ -1,6 +1,7 @@
 # WPA-3: a gateway can take the others' share of an overload
 
 - **State:** open
+- **Outcome:** tried and failed
 - **Test:** `TestOnsetOfAnOverloadFavorsNoGateway` in `internal/testing/sim`
 - **Known issue:** At the onset of an overload of the network, some gateways can keep a larger share than the others. In about 3% of simulated runs, the goodput then stayed at 76 to 84% of the capacity until the overload ended.
 

@@ -1,6 +1,7 @@
 # YCO-3c: a replica that is cut off from its leader and the catalog can serve purged messages
 
 - **State:** open
+- **Outcome:** no fix is possible
 - **Test:** `TestReplicaWithoutTheCatalogOrAPeerServesNoPurgedMessage` in `internal/broker`
 - **Known issue:** A broker that has been cut off from the other brokers since before a purge can deliver the purged messages to a resume, through a gateway that hears no leader of the shard. `purge` names that broker.
 
