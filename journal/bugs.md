@@ -589,7 +589,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [REC9-1](bugs/bug-REC9-1-refusals-make-a-session-unsavable.md) | fixed | Refused publishes made a session unsavable at full brokers | `TestRefusedPublishesLeaveASessionAtFullBrokersItsDeliveries`, `TestNoPublishFollowsARefusalThatItsSessionCannotSave` |
 | [REC9-2](bugs/bug-REC9-2-inherited-topic-is-refused.md) | fixed | After a shutdown, a subject at its share was refused existing topics | `TestPrincipalAtItsShareReadsTheTopicsOfAStoppedGeneration` |
 | [REC10-1](bugs/bug-REC10-1-history-at-a-start-hides-damage.md) | fixed | A history that began at a start omitted the messages of damaged files, with no gap and a full window | `TestHistoryAtAStartClaimsNoMessageOfDamagedFiles`, `TestHistoryAtAStartClaimsTheMessagesOfIntactFiles` |
-| [REC10-2](bugs/bug-REC10-2-second-power-cut-fakes-a-puback.md) | fixed | After two power cuts in a row, a new MQTT publish got a successful PUBACK and was never stored | `TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate`, `TestSessionWithExhaustedCountersKeepsItsBacklogAtAnInheritance` |
+| [REC10-2](bugs/bug-REC10-2-second-power-cut-fakes-a-puback.md) | fixed | After two power cuts in a row, a new MQTT publish got a successful PUBACK and was never stored | `TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate`, `TestReconnectAfterTheInheritanceOfAnOldRecordCancelsADelayedWill` |
+| [REC10-2b](bugs/bug-REC10-2b-skip-repeats-after-two-hours.md) | open | The skip of an inherited session's counters repeats after two hours | `TestSessionThatIsInheritedAgainAfterOnePeriodOfTheSkip` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |

@@ -9,6 +9,8 @@ import (
 // An inherited record may lack its session's last connections. Other shards remember their counters, and would take a
 // reuse for a duplicate. The claim that skips those counters can be lost too, so that a later generation inherits the
 // same record again. So the skip grows with the generation, which is the Unix time of its start.
+//
+// A new producer would need no skip, but would lose the counters of the receipts, and make a delayed will due.
 
 const (
 	// maxForgottenConnectionCount is the number of a session's connections that a record may lack at its first
@@ -16,18 +18,13 @@ const (
 	maxForgottenConnectionCount = 1024
 	// maxForgottenConnectionsPerSecond is their average rate between the starts of two generations that inherit it.
 	maxForgottenConnectionsPerSecond = 16
-	// maxSkippedRange leaves half of a producer's ranges for the later connections. An age of 3 days reaches it.
-	maxSkippedRange = maxInheritedCounter / countersPerConnection / 2
+	// The growth restarts after skipPeriodSeconds, so that no inheritance uses more than 1.4% of a session's ranges.
+	skipPeriodSeconds = 2 * 60 * 60
 )
 
 // skipForgottenCounters prepares a record that generation has inherited for its claim.
-func (h *handshake) skipForgottenCounters(stored *sessionRecord, generation wire.Generation) {
-	ageSeconds := uint64(max(int64(generation)-time.UnixMicro(stored.writtenAtUnixMicro).Unix(), 0))
-	skippedCount := maxForgottenConnectionCount + ageSeconds*maxForgottenConnectionsPerSecond
-	if stored.lastCounter/countersPerConnection+skippedCount < maxSkippedRange {
-		stored.lastCounter += skippedCount * countersPerConnection
-		return
-	}
-	// The counters of the receipts belong to the earlier producer.
-	stored.producer, stored.lastCounter, stored.receipts = h.client.server.drawID(), 0, nil
+func (r *sessionRecord) skipForgottenCounters(generation wire.Generation) {
+	ageSeconds := uint64(max(int64(generation)-time.UnixMicro(r.writtenAtUnixMicro).Unix(), 0))
+	skippedCount := maxForgottenConnectionCount + ageSeconds%skipPeriodSeconds*maxForgottenConnectionsPerSecond
+	r.lastCounter += skippedCount * countersPerConnection
 }

@@ -9,10 +9,49 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Two generations inherit the same session records, while the topic's shard remembers the counters used between them.
+// oldRecordAge exceeds the time for which a session's ranges of counters would last without a limit on the skip.
+const oldRecordAge = 30 * 24 * time.Hour
+
+// makeGeneration returns the generation that a catalog would choose after delay.
+func (c *cluster) makeGeneration(delay time.Duration) wire.Generation {
+	return wire.Generation(time.UnixMicro(c.world.GetUnixMicro()).Add(delay).Unix())
+}
+
+// recreateShardsAs is recreateShards with a given generation.
+func (c *cluster) recreateShardsAs(generation wire.Generation, shards ...wire.ShardID) {
+	c.changeShards(c.brokers, fenceShard, shards...)
+	c.changeShards(c.brokers, func(shard *assignment.Shard) {
+		shard.Generation = generation
+		shard.Fenced, shard.Recreated, shard.Inherits, shard.Survivors = false, true, true, []wire.NodeID{1}
+	}, shards...)
+}
+
+// rollBackSessions re-creates all shards but that of the topic "trip". The survivor misses every later write, so the
+// next call inherits the same records.
+func (c *cluster) rollBackSessions(generation wire.Generation) {
+	otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool {
+		return id == wire.HashToShard([]byte("trip"), testShardCount)
+	})
+	c.recreateShardsAs(generation, otherShards...)
+	c.changeShards(c.brokers[:1], fenceShard, otherShards...)
+}
+
+// publishFromFourSessions returns the number of the acknowledged messages that observer receives.
+func (c *cluster) publishFromFourSessions(observer *client, payload string) (receivedCount int) {
+	for _, clientID := range []string{"a", "b", "c", "d"} {
+		publisher, _ := c.tryConnect(0, clientID, withSession(600))
+		publisher.publish("trip", payload)
+		publisher.send(&packets.Disconnect{})
+	}
+	c.run(100 * time.Millisecond)
+	messages, _ := observer.receiveWithoutPuback()
+	return len(messages)
+}
+
 func TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate(t *testing.T) {
 	for name, test := range map[string]struct {
 		recordAge       time.Duration
@@ -20,58 +59,48 @@ func TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate(t *testing.T)
 	}{
 		"one connection":      {0, 1},
 		"several connections": {0, 10},
-		"exhausted counters":  {30 * 24 * time.Hour, 1},
+		"old record":          {oldRecordAge, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
 			observer := c.connect(1, "observer")
 			observer.subscribe("trip")
-			otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool {
-				return id == wire.HashToShard([]byte("trip"), testShardCount)
-			})
-			publishOnNewConnections := func(payload string) {
-				for _, clientID := range []string{"a", "b", "c", "d"} {
-					publisher, _ := c.tryConnect(0, clientID, withSession(600))
-					publisher.publish("trip", payload)
-					observer.expectPayloads(payload)
-					publisher.send(&packets.Disconnect{})
-				}
-				c.run(100 * time.Millisecond)
-			}
-			// The survivor misses all writes after each inheritance.
-			recreateSessionShards := func() {
-				c.changeShards(c.brokers, fenceShard, otherShards...)
-				generation := wire.Generation(time.UnixMicro(c.world.GetUnixMicro()).Add(test.recordAge).Unix())
-				c.changeShards(c.brokers, func(shard *assignment.Shard) {
-					shard.Generation = generation
-					shard.Fenced, shard.Recreated, shard.Inherits, shard.Survivors = false, true, true, []wire.NodeID{1}
-				}, otherShards...)
-				c.changeShards(c.brokers[:1], fenceShard, otherShards...)
-			}
-			publishOnNewConnections("first")
-			recreateSessionShards()
+			c.publishFromFourSessions(observer, "first")
+			c.rollBackSessions(c.makeGeneration(test.recordAge))
 			for range test.connectionCount {
-				publishOnNewConnections("second")
+				checkEqual(t, "messages after one inheritance", c.publishFromFourSessions(observer, "second"), 4)
 			}
-			recreateSessionShards()
-			publishOnNewConnections("third")
+			c.rollBackSessions(c.makeGeneration(test.recordAge))
+			checkEqual(t, "messages after two inheritances", c.publishFromFourSessions(observer, "third"), 4)
 		})
 	}
 }
 
-func TestSessionWithExhaustedCountersKeepsItsBacklogAtAnInheritance(t *testing.T) {
+func TestSessionThatIsInheritedAgainAfterOnePeriodOfTheSkip(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	sleeper := c.connect(0, "sleeper", withSession(600))
-	sleeper.subscribe("trip")
-	sleeper.send(&packets.Disconnect{})
-	c.connect(0, "driver").publish("trip", "survived")
+	observer := c.connect(1, "observer")
+	observer.subscribe("trip")
+	c.publishFromFourSessions(observer, "first")
+	generation := c.makeGeneration(time.Second)
+	c.rollBackSessions(generation)
+	c.publishFromFourSessions(observer, "second")
+	c.rollBackSessions(generation + wire.Generation(2*time.Hour/time.Second))
+	receivedCount := c.publishFromFourSessions(observer, "third")
+	knownbug.Expect(t, "REC10-2b", receivedCount < 4, "%d of 4 acknowledged messages arrive", receivedCount)
+}
+
+func TestReconnectAfterTheInheritanceOfAnOldRecordCancelsADelayedWill(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.connect(0, "driver", withSession(600), withWill("status", 120))
 	c.run(time.Second)
-	c.changeShards(c.brokers, fenceShard, 0, 1, 2, 3)
-	generation := wire.Generation(time.UnixMicro(c.world.GetUnixMicro()).Add(30 * 24 * time.Hour).Unix())
-	c.changeShards(c.brokers, func(shard *assignment.Shard) {
-		shard.Generation = generation
-		shard.Fenced, shard.Recreated, shard.Inherits, shard.Survivors = false, true, true, []wire.NodeID{1}
-	}, 0, 1, 2, 3)
-	first := expect[*packets.Publish](c.resume(1, "sleeper", withSession(600)))
-	checkEqual(t, "first payload", string(first.Payload), "survived")
+	c.gateways[0].Kill()
+	c.recreateShardsAs(c.makeGeneration(oldRecordAge), 0, 1, 2, 3)
+	observer := c.connect(1, "observer")
+	observer.subscribe("status")
+	for range 2 {
+		c.tryConnect(1, "driver", withSession(600), withWill("status", 120))
+		c.run(time.Second)
+	}
+	c.run(5 * time.Minute)
+	observer.expectPayloads()
 }

@@ -41,7 +41,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		stored.convertFromVersion5(h.client.server.gateway.Cluster.ShardCount)
 	}
 	if stored != nil && version.IsInherited() {
-		h.skipForgottenCounters(stored, h.client.server.gateway.Routes.GetRoute(h.session.shard).Generation)
+		stored.skipForgottenCounters(h.client.server.gateway.Routes.GetRoute(h.session.shard).Generation)
 		// A receipt may have been released, and its message may be lost. So it only lends its counter to a publish with
 		// the DUP flag and its digest.
 		stored.receipts = slices.DeleteFunc(stored.receipts, func(next *receipt) bool { return next.digest == 0 })
