@@ -89,6 +89,7 @@ type Client struct {
 	isService    bool
 	// hasJoinedGroup is set by the first member of a consumer group.
 	hasJoinedGroup bool
+	closeCause     closeCause
 	// heldDeliveryCount deliveries wait for nextWriteAt.
 	heldDeliveryCount uint8
 	heapIndex         int32
@@ -198,6 +199,7 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 	// Any client can cause this entry, so it is not at a level that is on by default.
 	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.GetRemoteAddress(), "cause", detail)
 	c.recordDisconnection(&c.gateway.disconnections.byGateway, detail)
+	c.closeCause = cmp.Or(c.closeCause, c.classifyDisconnect(status))
 	c.protocol.SendFailure(status, detail)
 	if delayer, canDelay := c.protocol.(CloseDelayer); !canDelay || !delayer.DelayClose() {
 		c.Conn.Close()

@@ -83,6 +83,33 @@ func (c *Client) MeasureSilence() time.Duration {
 	return c.gateway.Clock.GetRunningTime() - c.lastReceivedAt
 }
 
+// closeCause says why Disconnect has closed a connection. It is 0 for any other.
+type closeCause uint8
+
+const (
+	// causeClientFault is a client that is silent, does not read or sends an invalid request, as a handler can cause.
+	causeClientFault closeCause = iota + 1
+	causeTokenExpiry
+	causeGatewayDecision
+)
+
+func (c *Client) classifyDisconnect(status wire.Status) closeCause {
+	switch {
+	case status == wire.StatusTooOld:
+		return causeClientFault
+	case c.hasExpiredToken():
+		return causeTokenExpiry
+	case status == wire.StatusInvalid:
+		return causeClientFault
+	}
+	return causeGatewayDecision
+}
+
+func (c *Client) hasExpiredToken() bool {
+	return c.identity != nil && !c.identity.ExpiresAt.IsZero() &&
+		c.gateway.Clock.UnixMicro >= c.identity.ExpiresAt.UnixMicro()
+}
+
 // GetMemberCloseReason returns the reason for the members of a connection that has ended without leaving its groups.
 func (c *Client) GetMemberCloseReason() group.CloseReason {
 	// A client that has failed over during a pause of this node has not crashed.
@@ -96,6 +123,10 @@ func (c *Client) GetMemberCloseReason() group.CloseReason {
 	case c.isMoving || clock.Now < c.gateway.mover.recoveryEndsAt:
 		// A client that was admitted during an isolation moves without a request, even just after its end.
 		return group.Moved
+	case c.closeCause == causeGatewayDecision:
+		return group.ClosedByGateway
+	case c.closeCause == causeTokenExpiry:
+		return group.TokenExpired
 	}
 	return group.Failed
 }

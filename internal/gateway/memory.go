@@ -252,6 +252,10 @@ func (g *Gateway) evictClients() {
 		heldBytes := c.charged.bufferBytes
 		excessBytes -= heldBytes
 		m.lastEvicted = c
+		if c.Conn.CountQueuedBytes() > 0 && g.Clock.Now-c.progressedAt >= stallTimeout {
+			// A message on which every worker stops reading must still become a dead letter.
+			c.closeCause = causeClientFault
+		}
 		g.statistics.EvictedCount++
 		c.ReportRefusal("buffer memory",
 			"was disconnected by the gateway's --memory-limit, because it does not read or does not finish its uploads")

@@ -51,6 +51,11 @@ const (
 	Moved
 	// ClosedInDrain is Moved for a client that was not yet asked to reconnect, so that nothing waits for its reconnect.
 	ClosedInDrain
+	// ClosedByGateway is Moved, unless the member's timeout has passed.
+	ClosedByGateway
+	// TokenExpired is ClosedByGateway with a timeout of at most half the member's lifetime, unless its worker announces
+	// its calls. Otherwise a call that hangs would count no attempt if each token expires before the timeout.
+	TokenExpired
 	// interrupted counts no attempt, and delays the shards whose calls may still be running.
 	interrupted
 	// timedOut counts an attempt only for the overdue delivery, unless the worker may have others in its call.
@@ -183,6 +188,7 @@ type Member struct {
 	coordination coordination
 	request      JoinRequest
 	state        memberState
+	joinedAt     time.Duration
 	// sink is nil from memberClosed on.
 	sink            Sink
 	subscription    *filterfeed.Subscription
@@ -227,7 +233,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	if err := wire.ValidateGroupLimits(request.Timeout, int(request.MaxAttemptCount)); err != nil {
 		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: err.Error()}
 	}
-	m := &Member{tier: t, request: request, sink: sink}
+	m := &Member{tier: t, request: request, sink: sink, joinedAt: t.getTime()}
 	m.shortestRetention = t.retention
 	m.credit, m.deadLetterTopic = newCredit(&request), []byte(wire.FormatDeadLetterTopic(request.Name))
 	subscription, err := t.config.Filters.SubscribeSelected((*feedSink)(m), request.Principal, request.Filter)
@@ -289,6 +295,9 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	if m.state >= memberClosed {
 		return
 	}
+	if reason == ClosedByGateway || reason == TokenExpired {
+		reason = m.resolveGatewayClose(reason)
+	}
 	m.setState(memberClosed)
 	m.abandonDeliveries(m.coordination.prepareClose(reason))
 	m.coordination.announceLeave()
@@ -296,6 +305,32 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	for s := range m.coordination.listStrands {
 		s.scheduleVacancyCheck()
 	}
+}
+
+// resolveGatewayClose returns Moved or timedOut.
+func (m *Member) resolveGatewayClose(reason CloseReason) CloseReason {
+	now := m.tier.getTime()
+	isCallTooLong := reason == TokenExpired && !m.CanAnnounceCalls() && m.isAwaitingWorker() &&
+		now-m.findProgressTime() > (now-m.joinedAt)/2
+	if isCallTooLong || m.checkTimeout() {
+		return timedOut
+	}
+	return Moved
+}
+
+func (m *Member) findProgressTime() time.Duration {
+	if m.request.FindQueueProgress == nil {
+		return m.progressedAt
+	}
+	return max(m.progressedAt, m.request.FindQueueProgress())
+}
+
+// checkTimeout reports whether the worker has acknowledged nothing for JoinRequest.Timeout.
+func (m *Member) checkTimeout() bool {
+	if m.tier.getTime() >= m.getAcknowledgmentDeadline() {
+		m.progressedAt = m.findProgressTime()
+	}
+	return m.tier.getTime() >= m.getAcknowledgmentDeadline()
 }
 
 // InterruptMembers ends the members that still have deliveries when a drain runs out of time. A plain exit would
@@ -393,10 +428,7 @@ func (m *Member) runTick() {
 	if m.state >= memberClosed {
 		return
 	}
-	if m.tier.getTime() >= m.getAcknowledgmentDeadline() && m.request.FindQueueProgress != nil {
-		m.progressedAt = max(m.progressedAt, m.request.FindQueueProgress())
-	}
-	if m.tier.getTime() >= m.getAcknowledgmentDeadline() {
+	if m.checkTimeout() {
 		m.logTimeout()
 		m.fail(timedOut, wire.StatusRetry,
 			fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))

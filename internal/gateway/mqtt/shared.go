@@ -40,7 +40,12 @@ func (c *client) selectMemberCloseReason() group.CloseReason {
 	if c.hasDisconnectedNormally {
 		return group.Disconnected
 	}
-	return c.GetMemberCloseReason()
+	reason := c.GetMemberCloseReason()
+	if reason == group.ClosedByGateway && c.isTakenOver {
+		// The worker has lost this connection, or has restarted.
+		return group.Failed
+	}
+	return reason
 }
 
 // sharedMember is the group.Sink of a shared subscription.
