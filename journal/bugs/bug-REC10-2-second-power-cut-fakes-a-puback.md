@@ -16,7 +16,7 @@ An independent model tester killed all hosts twice, 1 to 4 s after a start, whil
 - A random skip: half of the second claims would have lower counters, and their publishes would fail for minutes.
 - The distance between the generations of the record and the shard: it is the shard's uptime, and would exhaust the ranges at once.
 
-**Limits.** The fix assumes that a session connects at most 16 times per second on average between the two starts, and that the clock of the record's writer was not ahead of the catalog's by more than the time until the first start.
+**Limits.** The fix assumes that a session connects at most 16 times per second on average between the two starts. A first version counted a negative age as 0, so a writer whose clock was ahead brought the loss back. The age now has a lead of 10 minutes, and a negative one follows the same period.
 
 **Elsewhere, by reading.** No other producer or counter is derived from an inherited record. The SDK and HTTP keys come from clients, notices draw a random producer, and a dead letter's is a hash of its message's position.
 

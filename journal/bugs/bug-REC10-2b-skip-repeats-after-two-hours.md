@@ -3,7 +3,7 @@
 - **State:** open
 - **Outcome:** tried and failed
 - **Test:** `TestSessionThatIsInheritedAgainAfterOnePeriodOfTheSkip` in `internal/gateway/mqtt`
-- **Known issue:** If two power cuts restore the same record of an MQTT session, which has published between them, and that record's age passes a multiple of 2 hours between the two starts, its publishes on those topics can fail for 3 minutes. If the starts are a multiple of 2 hours apart to the second, they can get a false PUBACK. Connect with a new client identifier.
+- **Known issue:** If two power cuts restore the same record of an MQTT session, which has published between them, and that record's age passes 110 minutes, or any further 2 hours, between the two starts, its publishes on those topics can fail for 3 minutes. If the starts are a multiple of 2 hours apart to the second, they can get a false PUBACK. Connect with a new client identifier.
 
 What remains of [REC10-2](bug-REC10-2-second-power-cut-fakes-a-puback.md), found by the model that fixed it. The test shows the false PUBACK. The failing publishes are by reading: their counters are below those that the topic's shard remembers. With starts that are 30 s apart, that affects 0.4% of the sessions with old records.
 

@@ -20,11 +20,14 @@ const (
 	maxForgottenConnectionsPerSecond = 16
 	// The growth restarts after skipPeriodSeconds, so that no inheritance uses more than 1.4% of a session's ranges.
 	skipPeriodSeconds = 2 * 60 * 60
+	// skipLeadSeconds moves that restart away from the age 0, which a small clock offset makes negative.
+	skipLeadSeconds = 10 * 60
 )
 
 // skipForgottenCounters prepares a record that generation has inherited for its claim.
 func (r *sessionRecord) skipForgottenCounters(generation wire.Generation) {
-	ageSeconds := uint64(max(int64(generation)-time.UnixMicro(r.writtenAtUnixMicro).Unix(), 0))
-	skippedCount := maxForgottenConnectionCount + ageSeconds%skipPeriodSeconds*maxForgottenConnectionsPerSecond
+	ageSeconds := int64(generation) - time.UnixMicro(r.writtenAtUnixMicro).Unix()
+	phaseSeconds := uint64((ageSeconds+skipLeadSeconds)%skipPeriodSeconds+skipPeriodSeconds) % skipPeriodSeconds
+	skippedCount := maxForgottenConnectionCount + phaseSeconds*maxForgottenConnectionsPerSecond
 	r.lastCounter += skippedCount * countersPerConnection
 }

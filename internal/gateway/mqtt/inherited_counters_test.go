@@ -57,9 +57,11 @@ func TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate(t *testing.T)
 		recordAge       time.Duration
 		connectionCount int
 	}{
-		"one connection":      {0, 1},
-		"several connections": {0, 10},
-		"old record":          {oldRecordAge, 1},
+		"one connection":        {0, 1},
+		"several connections":   {0, 10},
+		"old record":            {oldRecordAge, 1},
+		"writer slightly ahead": {-time.Minute, 1},
+		"writer far ahead":      {-5 * time.Hour, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
