@@ -49,6 +49,26 @@ func TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine(t *testing.T) {
 	}
 }
 
+func TestShardsResumeWithAMovedDirectoryAndNoSavedFiles(t *testing.T) {
+	for _, machine := range []string{"new-machine", "machine-2"} {
+		t.Run(machine, func(t *testing.T) {
+			c := newTestCluster(t, 3, 3)
+			c.kill(c.brokers...)
+			c.replaceController()
+			c.brokers[1].Info.Machine = machine
+			c.start(c.brokers[0])
+			c.start(c.brokers[1])
+			c.run(8 * time.Second)
+			c.declareLost("broker-2")
+			c.run(45 * time.Second)
+			checkEqual(t, "UnavailableShardCount", c.getStatus().UnavailableShardCount, 0)
+			c.addBroker()
+			c.run(10 * time.Second)
+			checkEqual(t, "UnavailableShardCount with a third machine", c.getStatus().UnavailableShardCount, 0)
+		})
+	}
+}
+
 func TestPausedBrokerSharesNoShardWithADirectoryThatMovedToItsMachine(t *testing.T) {
 	c := newTestCluster(t, 3, 3)
 	c.setPaused(true, c.brokers[2])

@@ -57,6 +57,20 @@ func TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter(t *testing.T) {
 	}
 }
 
+func TestDrainOfAnIdleMemberWithoutAReplayMakesNoDeadLetter(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	getDeadLetters := c.recordDeadLetters()
+	worker, calls := c.resumeMember(1)
+	worker.handleProbes(func(*packets.Pubcomp) { t.Error("the member has received a probe") })
+	worker.send(&packets.Puback{PacketID: calls[0].PacketID})
+	c.run(10 * time.Second)
+	checkEqual(t, "dead letters before the drain", getDeadLetters(), "[]")
+	c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+	c.run(time.Second)
+	checkEqual(t, "dead letters", getDeadLetters(), "[]")
+}
+
 func TestOnlyTwoAnsweredProbesAfterTheLastAnswerConfirmAReplay(t *testing.T) {
 	t.Parallel()
 	// A step repeats a publish (p), or answers the oldest probe (a).
