@@ -33,3 +33,21 @@ or partitioned can be live for the catalog, and the new leader gave it up after 
 | The leader waits only if no survivor has answered with a state | Not built. That state can be older than the unreachable one. |
 | The leader always waits | Not built. One host that dies during a start would block shards whose final state is reachable. |
 | **The leader waits unless it has the final state of a shutdown** | Chosen. It knows what it lacks, and only `recover` gives that up. |
+
+## An empty directory
+
+The fix of [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) refused every empty directory of an awaited broker.
+Clusters that had come up unaided then needed an operator ([STA10-3](bugs/bug-STA10-3-refusal-of-an-empty-directory.md)).
+The catalog cannot tell a replaced disk from a volume that is not mounted.
+
+| Option | Verdict |
+|---|---|
+| Admit every empty directory, and report the loss | Not built. A failed mount would erase the shards whose only files are on that volume, for good. A reported loss is worse than a pause that one command ends. |
+| Refuse every one | Replaced. With three hosts, all 16 shards waited for a third copy of what two hosts had. |
+| Admit it, and let the shards wait for its predecessor | Not built. It needs the same `recover`, and leaders treat a process that has left the directory as gone, in the previous release too. |
+| Admit it before `finalize` | Wrong guess. Those clusters save files too. |
+| **Refuse it unless the files are dispensable** | Chosen. They are if most members' brokers have a file of the shard's generation, or if the new process has `--save off`, which deletes them on a mounted volume too. |
+
+A majority with files already ends the wait for a broker whose disk is frozen. The absent file can be newer than theirs,
+or be the only one with a shutdown's stop. The re-creation then counts as a power cut, which `status` and readers report.
+A survivor of a re-creation that has begun is never dispensable.

@@ -46,6 +46,8 @@ type Config struct {
 	RepairDelay time.Duration
 	// HostServesClients is set if any node of this node's host does.
 	HostServesClients bool
+	// IsSaveOff is that field of control.Registration.
+	IsSaveOff bool
 	// IsStopping, which may be nil, gives each report its assignment.Report.IsStopping. It must not block.
 	IsStopping func() bool
 	// RPCListener and RaftListener are required on a broker. The Agent closes them.
@@ -176,6 +178,8 @@ type Agent struct {
 	readinessRefusedAt time.Time
 	// connectError explains why there is no session.
 	connectError error
+	// deferringLeaderAddress is set while connectError is a leader's control.ErrRetry for the registration.
+	deferringLeaderAddress string
 	// diskError explains why a broker has no Raft node.
 	diskError error
 }

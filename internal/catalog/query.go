@@ -162,16 +162,30 @@ func (a *Agent) queryLeader(ctx context.Context, q query, body any) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	_, err := a.call(ctx, queryTimeout, current.leaderAddress, request{Kind: kindQuery, Query: q}, body)
+	return a.callLeader(ctx, current.leaderAddress, q, body)
+}
+
+// callLeader returns errNoLeader unless the broker at address answers.
+func (a *Agent) callLeader(ctx context.Context, address string, q query, body any) error {
+	_, err := a.call(ctx, queryTimeout, address, request{Kind: kindQuery, Query: q}, body)
 	if _, isAnswer := errors.AsType[*remoteError](err); err != nil && !isAnswer {
 		return fmt.Errorf("%w: %w", errNoLeader, err)
 	}
 	return err
 }
 
-// queryLeaderWithRetry repeats an idempotent query through a catalog election.
+// queryLeaderWithRetry repeats an operator's idempotent query through a catalog election. It also reaches a leader that
+// defers this node's registration, since that can last until the operator's `recover`.
 func (a *Agent) queryLeaderWithRetry(ctx context.Context, q query, body any) error {
-	return retryQuery(ctx, func() error { return a.queryLeader(ctx, q, body) }, errNoLeader, control.ErrRetry)
+	return retryQuery(ctx, func() error {
+		a.mutex.Lock()
+		address := a.deferringLeaderAddress
+		a.mutex.Unlock()
+		if address != "" {
+			return a.callLeader(ctx, address, q, body)
+		}
+		return a.queryLeader(ctx, q, body)
+	}, errNoLeader, control.ErrRetry)
 }
 
 // retryQuery repeats send, for up to electionWait, while it fails with one of transientErrors.

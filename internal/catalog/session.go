@@ -76,7 +76,10 @@ func (a *Agent) runSessions() {
 			retryingSince = time.Now()
 		}
 		a.mutex.Lock()
-		a.connectError = err
+		a.connectError, a.deferringLeaderAddress = err, ""
+		if !wasOpen && errors.Is(err, control.ErrRetry) {
+			a.deferringLeaderAddress = address
+		}
 		var fleetDelay time.Duration
 		if wasOpen && a.isBroker {
 			// If only the connection has failed, the broker must be back before the repair delay ends.
@@ -160,7 +163,7 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	a.mutex.Lock()
 	a.pendingSession = nil
 	if err == nil {
-		current.term, a.session, a.wasRegistered = term, current, true
+		current.term, a.session, a.wasRegistered, a.deferringLeaderAddress = term, current, true, ""
 	}
 	a.mutex.Unlock()
 	if errors.Is(err, errRefused) {
@@ -194,7 +197,7 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 func (a *Agent) buildRegistration() control.Registration {
 	registration := control.Registration{
 		Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
-		FormerDirectoryID: a.identity.FormerDirectoryID,
+		FormerDirectoryID: a.identity.FormerDirectoryID, IsSaveOff: a.config.IsSaveOff,
 	}
 	if a.isBroker {
 		saved := a.dataDirectory.savedIdentity.Load()

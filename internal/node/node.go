@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
@@ -198,6 +199,7 @@ func (n *node) startAgent() (err error) {
 	}
 	if config.isBroker() {
 		agentConfig.DataDirectory, agentConfig.Restore = config.DataDirectory, config.describeRestore()
+		agentConfig.IsSaveOff = config.Broker.Save.Mode == broker.SaveOff
 		agentConfig.RPCListener = n.peerPort.GetListener(eventloop.ServiceCatalogRPC)
 		agentConfig.RaftListener = n.peerPort.GetListener(eventloop.ServiceCatalogRaft)
 	}

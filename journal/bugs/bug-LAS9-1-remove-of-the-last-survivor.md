@@ -13,7 +13,7 @@ An independent model tester found it in 3 of 3 runs, and in 0 of 3 without `remo
 
 | Step | Result |
 |---|---|
-| A start with an empty directory | The new process took over as the survivor, and answered that it had nothing. On real processes, a retained message was lost, and `status` was healthy. Its registration now waits until `recover` names the broker, or no shard needs it |
+| A start with an empty directory | The new process took over as the survivor, and answered that it had nothing. On real processes, a retained message was lost, and `status` was healthy. Its registration now waits until `recover` names the broker, or no shard needs it ([STA10-3](bug-STA10-3-refusal-of-an-empty-directory.md) has the exceptions) |
 | A start with a copy of the directory | It takes over with its files, as before. A refusal would force a `recover`, which gives those files up |
 | A restart whose files are damaged or missing | No wait can bring the state back. `status` now lists the loss ([STA9-1b](bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md)) |
 | A drain, a stop or the repair of a dead broker | They move or delete members, and keep the survivors. The catalog removes no broker by itself |

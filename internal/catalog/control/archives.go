@@ -34,7 +34,8 @@ func (s *State) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
 // listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from
 // those that satisfy isStopped. They are needed until a member has copied the archive, or its messages expire.
 func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) bool) (lastHolders []wire.NodeID) {
-	holders := v.state.Shards[id].ListArchiveHolders()
+	shard := &v.state.Shards[id]
+	holders := shard.ListArchiveHolders()
 	for _, holder := range holders {
 		var copies []assignment.ArchiveReport
 		for _, other := range holders {
@@ -49,7 +50,9 @@ func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) b
 		}
 		// A survivor that has been silent since before this controller's start may have any archive.
 		isUnknown := !v.hasEnded(holder) && !v.nodes[holder].report.ListsArchives && !v.state.haveArchivesExpired(id, v.unixSeconds)
-		if isUnknown || slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
+		// A state-only holder outside Survivors has yet to read its files, which may have messages.
+		hasNoMessages := slices.Contains(shard.StateOnlySurvivors, holder) && slices.Contains(shard.Survivors, holder)
+		if (isUnknown && !hasNoMessages) || slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
 			lastHolders = append(lastHolders, holder)
 		}
 	}

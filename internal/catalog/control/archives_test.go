@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -59,5 +60,33 @@ func TestSurvivorWithoutAReportIsNotSafeToStop(t *testing.T) {
 		c.editReport = func(_ *testBroker, report *assignment.Report) { report.ListsArchives = listsArchives }
 		c.run(time.Second)
 		checkEqual(t, "Safe", c.getView().CheckStop([]string{c.brokers[0].Info.Name}).Safe, listsArchives)
+	}
+}
+
+func TestRemoveAcceptsAnUnheardSurvivorOnlyIfItsFilesHadNoMessages(t *testing.T) {
+	for _, hasMessages := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasMessages=", hasMessages), func(t *testing.T) {
+			c := newTestCluster(t, 3, 3)
+			c.state.Cluster.Retention = time.Hour
+			c.restartFromFiles(3, false)
+			addFiles := c.editReport
+			c.editReport = func(broker *testBroker, report *assignment.Report) {
+				addFiles(broker, report)
+				for index := range report.SavedShards {
+					report.SavedShards[index].HasMessages = hasMessages
+				}
+			}
+			c.run(time.Minute)
+			c.kill(c.brokers[0])
+			c.replaceController()
+			c.addBroker()
+			c.run(2 * time.Minute)
+			change, err := c.controller.RemoveBrokers(c.now, c.state, []string{"broker-0"})
+			if hasMessages {
+				checkContains(t, "the error of RemoveBrokers", err, "would lose the last copy")
+			} else {
+				c.commit(change, err)
+			}
+		})
 	}
 }

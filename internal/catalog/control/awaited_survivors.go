@@ -10,13 +10,15 @@ import (
 )
 
 // A shard waits for a survivor that may have its latest state: the catalog before the re-creation, and the new leader
-// afterwards. Only that broker's return with its directory, or a declaration of loss, may end the wait.
+// afterwards. Only that broker's return with its directory, or a declaration of loss, may end the wait. An
+// empty directory ends it too, but only for files that checkReplaceable finds dispensable.
 
-// checkUnawaited returns an error if a shard waits for the state of the named broker's current process.
-func (v *View) checkUnawaited(name string) error {
+// checkUnawaited returns an error if a shard waits for the state of the named broker's current process, as a survivor
+// or as one of the result of listFileHolders.
+func (v *View) checkUnawaited(name string, listFileHolders func(wire.ShardID) []wire.NodeID) error {
 	isNamed, shardCount := func(broker *Broker) bool { return broker.Info.Name == name }, 0
 	for id := range v.state.iterateShardIDs() {
-		awaited := append(v.listNeededSurvivors(id), v.listAwaitedFileHolders(id)...)
+		awaited := append(v.listNeededSurvivors(id), listFileHolders(id)...)
 		shardCount += countIf(v.hasNamedSurvivor(awaited, isNamed))
 	}
 	if shardCount == 0 {
@@ -26,9 +28,33 @@ func (v *View) checkUnawaited(name string) error {
 		shardCount, name, adviseOnHolder(name))
 }
 
+// checkReplaceable is checkUnawaited for a process with an empty directory, which may be a volume that is not mounted.
+// It ignores the files that the process would delete anyway, and those of a shard that most members have saved too.
+func (v *View) checkReplaceable(registration *Registration) error {
+	return v.checkUnawaited(registration.Info.Name, func(id wire.ShardID) []wire.NodeID {
+		if registration.IsSaveOff || v.hasSavedMajority(id) {
+			return nil
+		}
+		return v.listAwaitedFileHolders(id)
+	})
+}
+
+// hasSavedMajority reports whether most members of the shard have a live successor with a file of its generation.
+func (v *View) hasSavedMajority(id wire.ShardID) bool {
+	shard := &v.state.Shards[id]
+	isCurrent := func(saved assignment.SavedShard) bool { return saved.Generation == shard.Generation }
+	// Two members on record can have the same successor.
+	successors := slices.Compact(slices.Sorted(slices.Values(v.listSuccessors(id))))
+	savedCount := countMatches(successors, func(successor wire.NodeID) bool {
+		return v.IsLive(successor) && slices.ContainsFunc(v.listSavedStates(id, successor), isCurrent)
+	})
+	// A catalog that was rebuilt from a summary does not know the members.
+	return len(shard.Members) > 0 && isMajority(savedCount, len(shard.Members))
+}
+
 // checkRemovable is checkUnawaited for the archived messages too.
 func (v *View) checkRemovable(name string) error {
-	if err := v.checkUnawaited(name); err != nil {
+	if err := v.checkUnawaited(name, v.listAwaitedFileHolders); err != nil {
 		return err
 	}
 	if reasons := v.ListArchiveReasons([]string{name}); len(reasons) > 0 {

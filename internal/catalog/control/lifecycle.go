@@ -32,6 +32,8 @@ type Registration struct {
 	Revision Revision
 	// HasReplicas is set if a received state has a member on the process.
 	HasReplicas bool
+	// IsSaveOff is set if the process runs with --save off, and so uses no file of its predecessor.
+	IsSaveOff bool
 	// RetryDuration is how long this request has been answered with ErrRetry.
 	RetryDuration time.Duration
 }
@@ -78,7 +80,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	}
 	// The new process would take over as the survivor, and answer that it has no state. A copy of the directory has one.
 	if exists && registration.Revision == (Revision{}) && !registration.IsSuccessorOf(previous.Incarnation) {
-		if err := c.NewView(now, state).checkUnawaited(info.Name); err != nil {
+		if err := c.NewView(now, state).checkReplaceable(&registration); err != nil {
 			return nil, fmt.Errorf("this data directory is empty, and %w: %w", err, ErrRetry)
 		}
 	}
