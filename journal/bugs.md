@@ -679,6 +679,10 @@ An unmet one is a speed target that only a benchmark shows.
 | [STA9-4](bugs/bug-STA9-4-safe-to-stop-and-credentials.md) | fixed | `safe-to-stop` was wrong about credentials in both directions | `TestOnlyTheServerLeafExpiryIsARestartError` |
 | [STA9-5](bugs/bug-STA9-5-broken-link-at-a-start.md) | fixed | After a shutdown, one broken link kept some shards unavailable for 30 s | `TestShardsResumeAfterAShutdownDespiteABrokenLink`, `TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor` |
 | [STA9-6](bugs/bug-STA9-6-temporary-files-outlast-a-shutdown.md) | fixed | Temporary files of the catalog outlasted `shutdown` on a slow disk | `TestFinishSavesAwaitsASlowWriteAndStartsNoOther` |
+| [STA10-1](bugs/bug-STA10-1-recover-on-the-refused-broker.md) | fixed | `recover` failed on the broker whose registration waited for it | `TestRecoverWorksOnTheBrokerWhoseRegistrationWaitsForIt` |
+| [STA10-2](bugs/bug-STA10-2-remove-refuses-a-survivor-without-messages.md) | fixed | `remove` refused a dead broker for surviving messages that did not exist | `TestRemoveAcceptsAnUnheardSurvivorOnlyIfItsFilesHadNoMessages` |
+| [STA10-3](bugs/bug-STA10-3-refusal-of-an-empty-directory.md) | fixed | An empty directory was refused for files that no shard needed | `TestEmptyDirectoryReplacesOnlyDispensableFiles`, `TestEmptyDirectoryWithSaveOffJoinsWithoutRecover` |
+| [STA10-4](bugs/bug-STA10-4-shutdown-keeps-writing-events.md) | fixed | On a slow disk, `shutdown` kept rewriting `events.json` | `TestOnlyOneSaveStartsAfterFinishSaves` |
 | [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bugs/bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |

@@ -411,7 +411,7 @@ func (a *Agent) acceptState(state *control.State) error {
 const saveInterval = time.Second
 
 func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() error) {
-	for {
+	for isLast := false; !isLast; {
 		select {
 		case <-signal:
 		case <-a.saveContext.Done():
@@ -422,6 +422,8 @@ func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() err
 				return
 			}
 		}
+		// On a slow disk, signal can be set again during every write.
+		isLast = a.saveContext.Err() != nil
 		if err := save(); raftstore.IsDescriptorShortage(err) && a.saveContext.Err() == nil {
 			signal.Notify()
 		} else if err != nil {
