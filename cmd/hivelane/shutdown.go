@@ -12,11 +12,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/node/admin"
 )
 
-// shutdownTimeout limits the command. The node gives up earlier if the saves make no progress.
-const shutdownTimeout = 2 * time.Hour
+const (
+	// shutdownTimeout limits the command. The node gives up earlier if the saves make no progress.
+	shutdownTimeout = 2 * time.Hour
+	// hostExitTimeout is the wait for a host that never exits, as with --wait-after-shutdown.
+	hostExitTimeout      = 4 * admin.ExitLinger
+	hostExitPollInterval = 50 * time.Millisecond
+)
 
 func newShutdownCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -60,6 +66,7 @@ If it fails, repeat it.`,
 				return err
 			}
 			printShutdownWarnings(command.ErrOrStderr(), &report)
+			waitForHostExit(command.Context(), flags)
 			outcome = "The cluster is shut down. To resume, start its nodes as usual."
 		}
 		if *asJSON {
@@ -69,6 +76,19 @@ If it fails, repeat it.`,
 		return err
 	}
 	return command
+}
+
+// waitForHostExit waits until --admin no longer answers. The host that runs the shutdown exits only after its answer,
+// and until then a service manager would ignore a request to start it.
+func waitForHostExit(ctx context.Context, flags *adminFlags) {
+	ctx, cancel := context.WithTimeout(ctx, hostExitTimeout)
+	defer cancel()
+	for isAnswering := true; isAnswering; {
+		err := flags.call(ctx, http.MethodGet, "/healthz", nil, nil)
+		_, isErrorAnswer := errors.AsType[*adminError](err)
+		// The last interval covers the time between the close of the port and the exit of the process.
+		isAnswering = wakeup.Wait(ctx, hostExitPollInterval, nil) && (err == nil || isErrorAnswer)
+	}
 }
 
 func printShutdownPlan(output io.Writer, report *admin.ShutdownReport) {
