@@ -470,6 +470,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS10-1](bugs/bug-OPS10-1-broker-without-files-ages-before-a-gateway.md) | fixed | After a shutdown, a broker without its files let messages and sessions expire before any gateway ran | `TestNothingAgesBeforeTheFirstGatewayOnABrokerWithoutTheFilesOfTheShutdown`, `TestNothingAgesBeforeTheFirstGatewayAfterARestore`, `TestLateBrokerFreezesNoPeerAfterTheFirstGatewayHasRun` |
 | [OPS10-2](bugs/bug-OPS10-2-flag-precedes-the-image.md) | fixed | The changelog added a flag to Kubernetes pods before their new image | None |
 | [OPS10-3](bugs/bug-OPS10-3-obsolete-memory-record-refuses-a-start.md) | fixed | After a rollback, an obsolete record of a shutdown's memory kept the new release from starting | `TestMemoryRecordAppliesOnlyToItsOwnInventory` |
+| [OPS10-5](bugs/bug-OPS10-5-asked-host-outlives-shutdown.md) | fixed | The host in `--admin` still ran when `hivelane shutdown` returned | `TestShutdownWaitsUntilTheAskedHostHasExited` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

@@ -30,6 +30,7 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | By reading, the receipts of failed conditions can grow a session's record to about 56 KB, which each conditional publish rewrites |
 | Pauses | At a subject's share of the memory, deliveries took 7 to 29 s around single faults, probably behind that subject's retried publishes |
 | Balancer | After a reload without the checker, a silent host's connections were still open after 20 s |
+| Upgrade | Before `finalize`, a shard that inherits a group or producer above 4 MiB stays unavailable. The broker's log advises `finalize`, but `status` does not |
 
 ## Scenarios that fail for some seeds
 
