@@ -87,7 +87,7 @@ func (g *Gateway) SetMemoryLimit(limitBytes int64) {
 	m := &g.memory
 	m.clientBytes = computeClientBytes(limitBytes)
 	m.state.Capacity = computeStateCapacity(m.clientBytes)
-	m.resizeBuffers()
+	g.resizeBuffers()
 	if g.Ingress != nil {
 		g.Ingress.LimitHeldBytes(max(limitBytes, minMemoryLimitBytes) / 8)
 	}
@@ -106,9 +106,13 @@ func (g *Gateway) GetBufferBytes() int64 { return g.memory.buffers.Used }
 func (g *Gateway) GetBufferCapacity() int64 { return g.memory.buffers.Capacity }
 
 // resizeBuffers gives the buffers whatever the state does not use.
-func (m *memoryBudget) resizeBuffers() {
+func (g *Gateway) resizeBuffers() {
+	m := &g.memory
 	m.maxBufferBytes = m.clientBytes - min(m.state.Used, m.state.Capacity)
 	m.buffers.Capacity = m.maxBufferBytes / 4 * 3
+	if g.Groups != nil {
+		g.Groups.LimitReadAhead(m.buffers.Capacity)
+	}
 }
 
 // ChargeBuffers implements stream.BufferOwner.
@@ -153,7 +157,7 @@ func (c *Client) UpdateUsage() {
 		c.account.add(growth, 1)
 		m.state.Used += growth.stateBytes
 		m.cursors.Used += growth.cursorCount
-		m.resizeBuffers()
+		c.gateway.resizeBuffers()
 	}
 }
 

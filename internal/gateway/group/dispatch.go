@@ -43,6 +43,8 @@ type dispatcher struct {
 	queuedBytes, stalledBytes int
 	reservedBytes             [reserveCount]int
 	spareQueues               queuePool
+	// chargedBytes is the member's part of readAheadBudget.usedBytes.
+	chargedBytes int
 	// spareStrands have ended, and save an allocation for each message of a topic that is not busy.
 	spareStrands []*strand
 	// topicStrandCount counts the strands of the owned shards, and failingStrandCount those with isCountedFailing.
@@ -214,7 +216,7 @@ func (m *Member) Resume() {
 			break
 		}
 	}
-	if m.isFeedBlocked && m.countUnreservedBytes()-m.stalledBytes < resumeQueuedBytes {
+	if m.isFeedBlocked && m.hasQueueRoom(maxQueuedBytes/resumeQueuedBytes) {
 		m.isFeedBlocked = false
 		m.subscription.Resume()
 		m.startRereads()

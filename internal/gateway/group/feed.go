@@ -19,7 +19,7 @@ type feedSink Member
 // checkCapacity leaves a blocked feed blocked, since only Member.Resume continues the subscription.
 func (k *feedSink) checkCapacity() bool {
 	(*Member)(k).setStalledBytes(k.stalledBytes)
-	k.isFeedBlocked = k.isFeedBlocked || (*Member)(k).countUnreservedBytes()-k.stalledBytes >= maxQueuedBytes
+	k.isFeedBlocked = k.isFeedBlocked || !(*Member)(k).hasQueueRoom(1)
 	if k.isFeedBlocked {
 		k.coordination.handleFullQueues()
 	}

@@ -14,6 +14,7 @@
 // to a dead letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
 // (dead_letter_operations.go). That needs no worker (vacancy.go), and no reread of a retry that an MQTT client has
 // kept (kept_retry.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
+// The members' queues share the gateway's memory (read_ahead.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group
@@ -97,6 +98,7 @@ type Groups struct {
 	grants []wire.ShardGrant
 	// stalledBytes is the sum over the members.
 	stalledBytes, stalledLimitBytes int64
+	readAhead                       readAheadBudget
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
 	phase time.Duration
 	// message and receivedMessage are scratch space; a value on the stack would escape through an interface.
@@ -111,7 +113,8 @@ func New(config Config) *Groups {
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
 		retention: config.Routes.GetCluster().Retention, vacancyChecks: make(map[string]*vacancyCheck),
 		idleGroups: make(map[string]time.Duration), givenUpCopies: make(map[*operation]*wire.FilterMessage),
-		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+		readAhead: readAheadBudget{capacityBytes: unlimitedBytes},
+		phase:     time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
 

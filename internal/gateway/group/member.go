@@ -171,7 +171,7 @@ type coordination interface {
 	listCursors(yield func(wire.ShardID, wire.ShardCursor) bool)
 
 	handleLateAcknowledgment(report *wire.GroupLateAcknowledgment)
-	// handleRecall follows Sink.RecallShards, and handleFullQueues the stop of the feed at maxQueuedBytes.
+	// handleRecall follows Sink.RecallShards, and handleFullQueues the stop of the feed by hasQueueRoom.
 	handleRecall(shard wire.ShardID)
 	handleFullQueues()
 	// prepareClose sees the pending deliveries of a closed member, and returns the reason that applies to them.
@@ -220,6 +220,7 @@ func (m *Member) setState(next memberState) {
 		m.sink = nil
 		m.subscription.Close()
 		m.setStalledBytes(0)
+		m.chargeReadAhead()
 	}
 }
 
@@ -437,15 +438,16 @@ func (m *Member) runTick() {
 	m.excludeStalledQueues()
 	m.giveUpExpiringRetries()
 	m.startReserveRereads()
-	if m.turns[laneExclusive].count > 0 {
-		// The passing of time can end its hold on the other deliveries.
+	if m.turns[laneExclusive].count > 0 || m.isFeedBlocked {
+		// The passing of time can end its hold on the other deliveries, and other members can free the budget.
 		m.scheduleResume()
 	}
-	if m.queuedBytes > 0 || m.isAwaitingWorker() {
+	if m.queuedBytes > 0 || m.isAwaitingWorker() || m.isFeedBlocked {
 		m.scheduleTick()
 	} else {
 		// This frees the buffers of an earlier backlog.
 		m.sent, m.spareQueues, m.spareStrands = fifo.Queue[delivery]{}, queuePool{}, nil
 	}
+	m.chargeReadAhead()
 	m.sink.UpdateUsage()
 }

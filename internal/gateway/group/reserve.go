@@ -17,7 +17,8 @@ const (
 	reserveCount
 )
 
-// maxReservedBytes limits each reserve. On overflow, the rereads wait.
+// maxReservedBytes limits each reserve, as does a quarter of the member's share (read_ahead.go).
+// On overflow, the rereads wait.
 const maxReservedBytes = maxQueuedBytes / 2
 
 func (s *strand) isIdle() bool { return s.queue == nil && s.inFlightCount == 0 }
@@ -27,7 +28,7 @@ func (m *Member) countUnreservedBytes() int {
 }
 
 func (m *Member) hasRoomInReserve(charged reserve) bool {
-	return m.reservedBytes[charged] < maxReservedBytes
+	return m.reservedBytes[charged] < min(maxReservedBytes, max(m.tier.readAhead.computeShare()/4, 1))
 }
 
 // countReservedBytes takes an entry of the strand's queue.
