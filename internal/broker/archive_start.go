@@ -162,6 +162,10 @@ func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.
 func (a *archive) delaysReaders() bool {
 	b := a.broker
 	if a.awaitsAge() {
+		// The age decides only which messages have expired, and an unreachable holder can withhold it for a window.
+		if a.state.CountStreamBytes() == 0 {
+			return false
+		}
 		// Only an archive that knows its age applies a new rule.
 		hasOldRules := a.state.GetRetentionVersion() < b.sweep.retentionPolicy.Version
 		return b.clock.Now >= a.pausedUntil || a.isLoading() || hasOldRules
