@@ -77,3 +77,43 @@ They found no regression. Each script that failed at 77fc778a was run again alon
 `clients/catch_up_times_out_publishes.sh` passes, but its acknowledgment took 15 s at 77fc778a, as [API-10b](bugs/bug-API-10b-proxy-hides-a-slow-link.md) describes.
 
 At a3f1d8f3, the 34 scripts of `core/`, `operations/`, `mqtt/` and `release/` and the Kubernetes one passed, two of them as adapted copies. One first met that run's timeout of 100 s, which is its usual duration.
+
+## The scripts of 8b2de0e and d4d5e483, before the seventh version
+
+A model that wrote none of the fixes ran them at edb523db, on a busy machine. The load tests of d4d5e483 had three or six CPUs alone, except `second_crash_needs_an_operator.sh`. The others ran up to eleven at a time on three CPUs.
+The upgrades started from 9bf675b9, and the soak had 2 minutes of load instead of 30. No control was run.
+
+| | Cases | Run | Pass |
+|---|---|---|---|
+| Scripts of 8b2de0e | 87 | 87 | 84 |
+| Scripts of d4d5e483 | 28 | 26 | 20 |
+| Further cases that their variables select | 10 | 10 | 8 |
+| Adapted copies, written anew | 12 | 12 | 12 |
+
+They found no regression. The release 9bf675b9 fails each script of this table too, except the first.
+
+| Script | Result | Reason |
+|---|---|---|
+| d4d5e483 `field/forbidden_publish_blocks_client.py` | Incomplete | Its fifth CONNECT gets the return code 5 of [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md), which the changelog lists. A copy requires that code for this CONNECT only, and gets all three permitted messages. |
+| 8b2de0e `mqtt/client_library_faults.py`, all three cases | Two repeats and a loss at QoS 2 | [K12](bugs/bug-K12-repeats-by-client-libraries.md), as before. |
+| 8b2de0e `restore/renewal_after_peer_ca_rotation.py` | The renewal is refused | It omits the manual's step that copies the CA's key. A copy with that step passes. |
+| 8b2de0e `stress/overlapping_filters_stall_brokers.py` | Incomplete | The limit of [STR-9](bugs/bug-STR-9-overlapping-filters.md) refuses its filters. A copy that accepts refusals has a pause of 162 ms. |
+| d4d5e483 `adoption/planned_stop_loses_state.py` | Incomplete, since `retained` reports a possible loss and exits with 1 | Two SIGTERMs count as a power cut. A copy with `hivelane shutdown` loses nothing. Another one signals 15 s after the publish: the retained message survives, and the session that lacks a message ends, as on 9bf675b9. |
+| d4d5e483 `adoption/location_rule_ends_session.py` | The session ends | Its rule lacks `--mqtt-delivery latest`. With that, the event arrives and the connection stays open. |
+| d4d5e483 `adoption/mqtt_member_concurrency.py` | 26 of 100 requests in 19 s | Its member does not set `group_concurrency`. With that, all arrive. |
+| d4d5e483 `stress/second_crash_needs_an_operator.sh` | About 8,000 refusals, as on 9bf675b9 | Two crashes before the repair are a loss beyond f. With 8 s between them it passes. |
+| d4d5e483 `stress/reconnect_storm_publishes_wills.sh` | The last of 12,000 phones returns after 7.4 s, against a limit of 3 s; on 9bf675b9 after 11.2 s | [UNL-43](bugs/bug-UNL-43-phones-wait-for-their-handshakes.md), which is open. A copy without that limit, and so less strict, shows that no will is published. It took 7.9 s. |
+
+`stress/services_wait_behind_phone_handshakes.sh` passed its one run, with a pause of 0.55 s. The copy whose services have their own process had 0.76 s, against its limit of 1 s.
+The copy of `adoption/http_precondition_ignored.py` gets the statuses 200 and 412.
+
+Three scripts that count as passed failed their first run:
+
+| Script | First run | Second run |
+|---|---|---|
+| 8b2de0e `groups/late_puback_acknowledges_other_message.py` | The runner had not set `NODE_PATH`. | Passes with it. |
+| 8b2de0e `stress/wildcard_pins_stall_brokers.py` | A publish of its setup was refused, beside ten other scripts on saturated CPUs. | Alone, a pause of 134 ms. |
+| d4d5e483 `adoption/group_call_blocks_other_trips.py` | 460 of 750 calls started late, on the same CPUs. | Alone, none. |
+
+Two scripts of d4d5e483 were not run. `stress/large_broker_kill_delays_mqtt_clients.sh` needs 30 GB of memory, and the run had 12.
+`performance/wildcard_resume.sh` needs five consecutive CPUs. A copy that pins no node resumed its sessions in 0.1 s.
