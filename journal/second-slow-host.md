@@ -139,5 +139,24 @@ The unchanged script ran in two consecutive batches, six clusters at a time on f
 That alone could be chance. With the traced runs, it is 14 of 48 against 6 of 64. Three controls took 0.6 to 0.7 s.
 The cost is that a reader of the second host can wait 1.5 s longer.
 
-**What remains.** In both traced runs above 2 s, the previous leader had appended entries that its successor lacked. So it rejected the first append, and was probed through its queue after all.
-Meanwhile the first host's paced window was shared with the catch-ups of shards that only had readers there. Not tried: giving that window first to the shards that wait for a commit.
+In both traced runs above 2 s, the previous leader was probed through its queue after all, and the first host's paced window was shared with other shards' catch-ups.
+
+## The previous leader's pre-vote
+
+**Wrong guess.** We first blamed that probe on entries that the successor lacked. A trace of each probe showed another cause, and extra entries make no follower reject an append.
+The previous leader resigns at the vote request, which is ahead of the first append in its queue. Its campaign timeout expires between the two, and it asks for pre-votes.
+The new leader took that for a loss of contact, stopped its broadcasts and sent a probe. The entries then passed the queue a second time, which took about 1 s.
+
+Now the leader ignores that pre-vote until the previous leader's first report (`awaitsPreviousLeader`). It changes no vote and no commit rule.
+The other variant also gave the paced window only to shards without a caught-up quorum, while one of those waited.
+
+| Code | Unchanged script: above 2 s; mean; longest, s | Traced runs that end 4 s after the second cap | Simulated 190 kB/s: mean; longest, s |
+|---|---|---|---|
+| Before | 2 of 36; 1.33; 3.99 | 2 of 28; 1.40; 2.69 | 3.9; 7.3 |
+| **No probe for that pre-vote** | 1 of 36; 1.18; 2.26 | 0 of 18; 1.17; 1.78 | 3.3; 7.7 |
+| That, and a priority in the window | | 2 of 18; 1.34; 2.89 | |
+
+The script ran alternately, four or six clusters at a time on seven CPUs of a busy machine, and no run failed a publish. The simulator ran 16 seeds, and with 260 kB/s the change made no difference there.
+The real runs' difference alone could be chance. The change stays because it removes a traced round trip with one condition. The priority showed no gain and was dropped.
+
+**What remains.** The script still fails now and then, and its run of 2.26 s was not traced. The election ends 0.8 to 1.4 s after the cap. The previous leader's queue is then about 1 s long, and the first host's catch-up takes about as long.

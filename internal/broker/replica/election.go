@@ -213,7 +213,8 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 		g.answerBallot(&request)
 	case g.role == roleLeader:
 		// The candidate has lost contact with this leader.
-		if f := g.leadership.findFollower(candidate.ID); f != nil && f.state == followerStreaming {
+		f := g.leadership.findFollower(candidate.ID)
+		if f != nil && f.state == followerStreaming && !g.awaitsPreviousLeader(f) {
 			g.probe(f)
 		}
 	case g.hasOverdueLeader() && request.term == g.term && request.VoteRequest != challenge:

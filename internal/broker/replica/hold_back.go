@@ -142,3 +142,10 @@ func (g *Group) needsPreviousLeader(f *follower) bool {
 	return f.ID == g.election.lostLeader && g.configurations.getLatest().isVoter(f.ID) && f.link.IsQuarantined() &&
 		!g.hasQuorumWithout(f.ID, isFastLink)
 }
+
+// awaitsPreviousLeader reports whether this term's first append may still be in the queue to the previous leader. That
+// member resigns at the vote request, which is further ahead in the queue, and then campaigns until the append arrives.
+// It is in no chain, so each later append establishes contact too, and a probe would only stop those.
+func (g *Group) awaitsPreviousLeader(f *follower) bool {
+	return f.matchIndex == 0 && g.needsPreviousLeader(f)
+}

@@ -167,3 +167,25 @@ func TestQuarantinedVoterIsNoPartOfAFastQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestPreVoteThatCrossesTheFirstAppendDoesNotStopThePreviousLeadersEntries(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.getNode(2).group.startCampaign(roleCandidate)
+	c.setSlow(true, 1, 2)
+	c.setSlow(true, 3, 2)
+	c.deliverFrame(2, 3)
+	c.deliverFrame(3, 2)
+	c.expectLeader(2)
+	c.links[[2]int{2, 3}].isStalled, c.links[[2]int{1, 3}].isStalled = true, true
+	// Member 1 reads the vote request, and campaigns before it reads the append.
+	c.deliverFrame(2, 1)
+	c.links[[2]int{2, 1}].isStalled = true
+	c.getNode(1).group.startPreVote()
+	c.settle()
+
+	// The commit must take one pass through the queue, and no reply.
+	c.propose(2, "a")
+	c.links[[2]int{1, 2}].isStalled, c.links[[2]int{2, 1}].isStalled = true, false
+	c.run(tickInterval)
+	c.expectApplied("a", 1)
+}
