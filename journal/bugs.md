@@ -383,6 +383,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md) | fixed | A passing delay stopped a zone's repair for 10 minutes | `TestCapacityFromBeforeALossStopsNoRepair` |
 | [LIM8-2](bugs/bug-LIM8-2-starved-node-keeps-its-clients.md) | fixed | A starved node beside idle siblings kept its clients | `TestOnlyANodeThatIsStarvedAloneLosesItsClients` |
 | [LIM8-3](bugs/bug-LIM8-3-delayed-broker-copies-slowly.md) | fixed | A delayed broker's backfill kept its smallest window | `TestBackfillOfADelayedBrokerGrowsItsWindow` |
+| [LIM10-1](bugs/bug-LIM10-1-one-capped-link-between-two-hosts.md) | fixed | One capped link between two hosts stalled publishes for as long as it lasted | `TestCappedLinkBetweenTwoHostsIsBypassed` |
 | [LIM10-2](bugs/bug-LIM10-2-read-ahead-evicts-healthy-workers.md) | fixed | The read-ahead of many groups evicts healthy workers, which counts as their crash | `TestBacklogsOfManyGroupsStayWithinTheGatewaysBuffers`, `TestGatewaysCloseCountsAnAttemptOnlyForAnOverdueCall`, `TestOnlyAClientsFaultClosesItsMembersAsFailed`, `TestCloseThatTheGatewayDecidesCountsNoAttempt` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | fixed | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages`, `TestNewMessagesAgeFromTheEndOfALoad` |

@@ -106,11 +106,12 @@ func (r *Reader) IsBypassed(shard wire.ShardID, peer link.Session) bool {
 	return r.rankBroker(shard, peer.GetInfo().ID) < rankLeader && r.rankBroker(shard, source.GetInfo().ID) >= rankLeader
 }
 
-// shouldAvoid reports whether peer is quarantined, or has probably lost the leader as this node has. A slow source is
-// better than one that gets no entries, so the rank decides between those two.
+// shouldAvoid reports whether peer is quarantined, or has probably lost the leader or its fast link to it as this node
+// has. A slow source is better than one that gets no entries, so the rank decides between those.
 func (r *Reader) shouldAvoid(shard wire.ShardID, peer link.Session) bool {
 	offers := r.routes.GetProxyOffers(shard)
-	return peer.IsQuarantined() || len(offers) > 0 && !slices.Contains(offers, peer)
+	hasLostLeader := len(offers) > 0 && !slices.Contains(offers, peer)
+	return peer.IsQuarantined() || hasLostLeader || r.routes.SharesBypassedLink(shard, peer)
 }
 
 func (r *Reader) rankBroker(shard wire.ShardID, id wire.NodeID) rank {

@@ -101,6 +101,21 @@ func (t *Table) GetProxyOffers(shard wire.ShardID) []link.Session {
 	return t.proxies.offers[shard]
 }
 
+// SharesBypassedLink reports whether peer is on this host, while the shard's proposals bypass this host's link to a
+// leader that is unlinked or quarantined. Peer's own session uses that link too, and can last for seconds of backlog.
+func (t *Table) SharesBypassedLink(shard wire.ShardID, peer link.Session) bool {
+	if !peer.IsLocal() || !t.hasRemoteProxy(shard) {
+		return false
+	}
+	leader := t.links.GetPeer(t.routes[shard].Leader)
+	return leader == nil || leader.IsQuarantined()
+}
+
+func (t *Table) hasRemoteProxy(shard wire.ShardID) bool {
+	offers := t.proxies.offers[shard]
+	return len(offers) > 0 && offers[0] == t.leaders[shard] && !offers[0].IsLocal()
+}
+
 // removeOffer reports whether follower was the shard's proxy.
 func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy bool) {
 	offers := t.proxies.offers[shard]
@@ -118,7 +133,14 @@ func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 		p.offers[shard] = nil
 	}
 	offers := p.offers[shard]
-	switch index := slices.IndexFunc(offers, func(follower link.Session) bool { return !p.isSlow(follower) }); {
+	isFast := func(follower link.Session) bool { return !p.isSlow(follower) }
+	// A follower on this host reaches the leader over the same link between the two hosts.
+	isDetour := func(follower link.Session) bool { return isFast(follower) && !follower.IsLocal() }
+	index := slices.IndexFunc(offers, isDetour)
+	if index < 0 && leader == nil {
+		index = slices.IndexFunc(offers, isFast)
+	}
+	switch {
 	case index >= 0 && (leader == nil || !t.needsSlowReplica(shard)):
 		offers[0], offers[index] = offers[index], offers[0]
 		return offers[0]

@@ -19,6 +19,8 @@ type Bottleneck struct {
 	WindowPacketCount int
 	// PeerAddress, if set, limits the bottleneck to the traffic with that process.
 	PeerAddress string
+	// PeerHost, if set, limits it to the traffic with that host's processes.
+	PeerHost string
 
 	// idleAt has the time at which each queue is empty, by the peer if IsFair and otherwise under nil.
 	idleAt map[*Process]time.Duration
@@ -30,6 +32,9 @@ func (b *Bottleneck) GetQueueDelay(now time.Duration) time.Duration { return max
 // pass returns the time at which a segment that enters at enteredAt leaves.
 func (b *Bottleneck) pass(enteredAt time.Duration, byteCount int, peer *Process) time.Duration {
 	if b.PeerAddress != "" && b.PeerAddress != peer.Address {
+		return enteredAt
+	}
+	if b.PeerHost != "" && b.PeerHost != peer.world.hosts[peer.Address] {
 		return enteredAt
 	}
 	if b.BytesPerSecond == 0 {
