@@ -144,8 +144,10 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
 	if next.isAtMostOnce {
 		message.QoS = 0
-	} else if o.window.isReservedAtQoS2(next) {
+	} else if sentQoS := o.window.findReservedQoS(next); sentQoS == 2 {
 		message.QoS = 2 // The subscription's QoS may have changed since.
+	} else if sentQoS == 1 && next.kind == kindLive {
+		message.QoS = min(message.QoS, 1) // A retained message may also answer a later SUBSCRIBE at QoS 2.
 	}
 	hasArrived := message.QoS == 0 && !o.client.IsClosed() && o.hasArrivedAtMostOnce(next)
 	if next.replacesRetained && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
@@ -290,6 +292,9 @@ func (o *outbox) handleAcknowledgment(request packet.Packet, isAnswered bool) *p
 	if sent.kind == kindShared {
 		sent.subscription.member.recordPuback(packetID, &sent, isAnswered)
 		sent.subscription.member.acknowledge(&sent.origin)
+	}
+	if o.client.memberLimits.replay == replayWithDuplicate && isAnswered {
+		o.restartSkippedProbes(packetID)
 	}
 	o.session.changeCount = max(o.session.changeCount, 1)
 	return nil

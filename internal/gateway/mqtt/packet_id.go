@@ -167,12 +167,20 @@ func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 }
 
 // isReservedAtQoS2 reports whether a previous connection sent the delivery at QoS 2 and did not release it.
-func (w *window) isReservedAtQoS2(next *delivery) bool {
+func (w *window) isReservedAtQoS2(next *delivery) bool { return w.findReservedQoS(next) == 2 }
+
+// findReservedQoS returns the QoS at which a previous connection sent the delivery, or 0 if it has no reservation.
+func (w *window) findReservedQoS(next *delivery) uint8 {
 	if len(w.reservedIDs) == 0 {
-		return false
+		return 0
 	}
-	packetID, found := w.reservedIDs[w.findKey(next)]
-	return found && w.inFlight[packetID].stage != stageAwaitsPuback
+	switch packetID, found := w.reservedIDs[w.findKey(next)]; {
+	case !found:
+		return 0
+	case w.inFlight[packetID].stage == stageAwaitsPuback:
+		return 1
+	}
+	return 2
 }
 
 func (w *window) isInFlight(packetID uint16) bool {

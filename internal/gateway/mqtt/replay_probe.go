@@ -10,7 +10,8 @@ import (
 //
 // The first probe follows the answers to all publishes. Its PUBCOMP can precede the client's queue within one turn of
 // its event loop, so a second probe follows that PUBCOMP. The identifiers derive from memberLimits.answerCount, so a
-// further answer makes both obsolete. They are outside the pool, so they release no delivery of QoS 2.
+// further answer makes both obsolete. They are outside the pool, but a topic's range has them, so a probe waits while a
+// delivery has its identifier.
 // Nothing waits for a probe, and the replay of a client that ignores it ends at a later packet.
 
 // replayState is replayNone unless the client's last publish belongs to an earlier connection.
@@ -43,6 +44,13 @@ func (c *connection) probeReplay() {
 func (o *outbox) sendProbe(packetID uint16) {
 	if !o.window.isInFlight(packetID) {
 		o.client.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+	}
+}
+
+// restartSkippedProbes follows the last answer to a delivery with freedID, for which sendProbe may have skipped one.
+func (o *outbox) restartSkippedProbes(freedID uint16) {
+	if firstID := o.client.memberLimits.computeFirstProbeID(); freedID == firstID || freedID == firstID+1 {
+		o.sendProbe(firstID)
 	}
 }
 

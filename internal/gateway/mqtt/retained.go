@@ -25,9 +25,9 @@ func (s *subscription) queueRetained(list *wire.RetainedList) {
 				content: message.Content,
 			}
 			next.acceptShardExpiry()
-			// A SUBSCRIBE of this connection brings a second copy besides that of the resume.
-			needsRetainedCopy := next.needsRetainedCopy() &&
-				(s.retainedRequest != requestOwn || next.countMissingCopies() > 2)
+			// A SUBSCRIBE that awaits its activation brings a second copy besides that of this scan.
+			awaitsSecondCopy := s.hasRetainedScan && s.lacksRetained
+			needsRetainedCopy := next.needsRetainedCopy() && (!awaitsSecondCopy || next.countMissingCopies() > 2)
 			if o.queueDelivery(o.copyDelivery(next)); needsRetainedCopy {
 				next.queueRetainedCopy()
 			}
