@@ -379,6 +379,10 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
 | [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | fixed | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed`, `TestLowerDirectoryKeepsTheAddressesOfTheHigher` |
+| [LED10-1](bugs/bug-LED10-1-repetition-at-a-raised-qos.md) | fixed | A delivery at QoS 1 was repeated at QoS 2 | `TestRepetitionKeepsQoS1AfterASubscribeAtQoS2` |
+| [LED10-2](bugs/bug-LED10-2-subscribe-after-a-raised-qos.md) | fixed | A SUBSCRIBE after a raised QoS lacked a topic's retained message | `TestSubscribeAfterARaisedQoSGetsTheRetainedMessage` |
+| [LED10-3](bugs/bug-LED10-3-expiry-notice-outside-the-group.md) | open | A group's notice of a message's own expiry can be late or lost | `TestExpiryNoticeOfAGroupPrecedesLaterMessagesAcrossAHandover`, `TestUnacknowledgedExpiryNoticeOfAGroupIsRepeated` |
+| [LED10-4](bugs/bug-LED10-4-probe-with-an-identifier-in-flight.md) | fixed | A probe was skipped for good if its identifier was in flight | `TestProbeFollowsTheDeliveryThatHadItsIdentifier` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md) | fixed | A passing delay stopped a zone's repair for 10 minutes | `TestCapacityFromBeforeALossStopsNoRepair` |
 | [LIM8-2](bugs/bug-LIM8-2-starved-node-keeps-its-clients.md) | fixed | A starved node beside idle siblings kept its clients | `TestOnlyANodeThatIsStarvedAloneLosesItsClients` |

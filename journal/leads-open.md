@@ -31,6 +31,11 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | At a subject's share of the memory, deliveries took 7 to 29 s around single faults, probably behind that subject's retried publishes |
 | Balancer | After a reload without the checker, a silent host's connections were still open after 20 s |
 | Upgrade | Before `finalize`, a shard that inherits a group or producer above 4 MiB stays unavailable. The broker's log advises `finalize`, but `status` does not |
+| Groups | An SDK group repeated 103 successful calls under a packet loss of 18% and a kill; probably the timeout of a member whose gateway lost packets |
+| Groups | 1,500 joins at 95% CPU took 12 s without a fault, and 33 s under faults |
+| Groups | In a saturated run with faults, members got attempt 2 without a failure |
+| Pauses | With full brokers, a link's cut and then a host's pause delayed delivery by 7.4 s, and 497 publishes later ended as unknown |
+| Saved state | By reading, a broker that is left over from a shutdown stays frozen until it exits |
 
 ## Scenarios that fail for some seeds
 
@@ -86,3 +91,5 @@ a wait for those links needs a timeout of its own.
 | A second gateway's death skips the wait for a running call | Not reproduced in three runs, with the fixes of FSD-3 and FSD-4 |
 | `TestMQTTSeedsWithShutdowns` once gave a `lost` notice at seed 7 | Not reproduced: seeds 1 to 1,000 passed at 1fd932e1, and 800 further ones at 604ebde1. The build of that run is unknown |
 | After a gateway's kill, MQTT repetitions once arrived out of order | Not reproduced within a topic: 30,152 repetitions to six sessions, with topics and wildcards in both versions, were in order and had the DUP flag through 16 kills on real processes. 451 preceded an earlier message of another topic, which no promise excludes |
+| A gateway that moves its clients closes a connection right after a PUBACK, and a prompt DISCONNECT does not cancel the will | The [manual](../docs/mqtt.md#wills) permits it: the gateway's close has ended the connection, and only a handled DISCONNECT cancels a will. The gateway reads on for 5 ms after that PUBACK. In a simulated drain, a DISCONNECT up to 4 ms after it cancelled the will, and from 6 ms on the close came first. On a longer round trip the two cross, as they can at any close |
+| After a SUBSCRIBE had raised the QoS, a session ended with an older state | One cause was [LED10-2](bugs/bug-LED10-2-subscribe-after-a-raised-qos.md). With its fix, 6 of 2,800 random sessions still did. In the four that were read, a resume repeated an unacknowledged QoS 1 message and then its QoS 2 successor, as MQTT-4.4.0-1 requires, and the client discarded only the second |
