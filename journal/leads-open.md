@@ -63,11 +63,6 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | `TestGoodputReturnsAfterAFaultAtAHighLoad` | 1 of 84, with `-first-scenario-seed 74`: 851 of 1,000 publishes/s after one of six hosts at 90% was starved. Not traced |
 | `TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork` | 6 of seeds 1 to 32 at 1978922a, and 4 at bd582c56. Not traced |
 
-At 2b60c248, `TestSeedsWithFullBrokersAndSlowDisks` failed 1 of 200 new seeds, 710057: after a power cut, publishes were refused for 34 s, where the test permits 15 s. Two of five brokers
-had been marked down for their late start. A shard's re-creation follows their first report, but that mark ends only once they have all links, here 0.3 s later. So two others
-got all four shards, and were at their memory limit until a rebalance had moved one over the slow disks. Why the placement found room on them is not traced. No fix was tried:
-a wait for those links needs a timeout of its own.
-
 ## Traced without a find
 
 | Lead | Result |
