@@ -78,6 +78,8 @@ They found no regression. Each script that failed at 77fc778a was run again alon
 
 At a3f1d8f3, the 34 scripts of `core/`, `operations/`, `mqtt/` and `release/` and the Kubernetes one passed, two of them as adapted copies. One first met that run's timeout of 100 s, which is its usual duration.
 
+At 77e097ae, another model ran the scripts, further cases and adapted copies again, fourteen at a time on six CPUs, without controls. The first eleven scripts of the table failed, and the rest passed, with one exception: 31,638 publishes of the setup of `stress/shutdown_drops_saved_messages.sh` were refused as overload. It passed alone. `stress/shutdown_locks_out_consumers.sh` ran only with CPUs of its own.
+
 ## The scripts of 8b2de0e and d4d5e483, before the seventh version
 
 A model that wrote none of the fixes ran them at edb523db, on a busy machine. The load tests of d4d5e483 had three or six CPUs alone, except `second_crash_needs_an_operator.sh`. The others ran up to eleven at a time on three CPUs.
