@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -50,19 +49,21 @@ func restartWithLateHolders(t *testing.T, linkDelay time.Duration) *testCluster 
 
 func TestRecreationOverfillsNoBrokerWhileLateHoldersLink(t *testing.T) {
 	const maxShardCount = lateHolderShardLimit * assignment.RefusalPercent / 100
-	countShardsOnFullestBroker := func(linkDelay time.Duration) (shardCount int) {
+	for _, linkDelay := range []time.Duration{0, 3 * testStep, DefaultRepairDelay - testStep} {
 		c := restartWithLateHolders(t, linkDelay)
 		c.run(2 * testStep)
 		checkEqual(t, "re-created shards", c.countRecreatedShards(), testShardCount)
 		for _, broker := range c.brokers {
-			shardCount = max(shardCount, c.countShardsOn(1, broker))
+			if shardCount := c.countShardsOn(1, broker); shardCount >= maxShardCount {
+				t.Errorf("%s has %d shards with linkDelay=%s, expected fewer than %d",
+					broker.Info.Name, shardCount, linkDelay, maxShardCount)
+			}
 		}
-		return shardCount
 	}
-	if shardCount := countShardsOnFullestBroker(0); shardCount >= maxShardCount {
-		t.Fatalf("a broker has %d shards with linkDelay=0, expected fewer than %d", shardCount, maxShardCount)
-	}
-	shardCount := countShardsOnFullestBroker(3 * testStep)
-	knownbug.Expect(t, "SIM10-3", shardCount >= maxShardCount,
-		"a broker has %d shards, and refuses publishes from %d on", shardCount, maxShardCount)
+}
+
+func TestLateHoldersThatNeverLinkBlockNoRecreation(t *testing.T) {
+	c := restartWithLateHolders(t, DefaultRepairDelay+roomRetryInterval)
+	checkEqual(t, "brokers that are Down", countMatches(c.state.Brokers, func(b Broker) bool { return b.Down }), 2)
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), testShardCount)
 }

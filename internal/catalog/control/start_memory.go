@@ -64,6 +64,17 @@ func (m *memoryUse) exemptShardsWithoutMajority(
 	return hasExempted
 }
 
+// awaitsReturningBroker reports whether a broker that has read its states is Down only until it has its links. The
+// placement can then use its room, so a shard without a majority waits instead of overfilling the others. A broker may
+// never get those links, so the wait ends Options.RepairDelay after the last start or end of a loading.
+func (c *Controller) awaitsReturningBroker(view *View) bool {
+	isReturning := func(broker Broker) bool {
+		return broker.Down && !broker.Lost && view.IsLive(broker.Info.ID) && !view.isLoading(broker.Info.ID)
+	}
+	isRecent := c.uptime < c.lastRegistrationUptime+c.options.RepairDelay
+	return isRecent && slices.ContainsFunc(view.state.Brokers, isReturning)
+}
+
 // findFounder returns the process for a slot of a new generation. That of a broker without room is the earlier
 // member's, which has ended, so the generation starts without that replica.
 func (v *View) findFounder(id wire.ShardID, s slot) wire.NodeID {
