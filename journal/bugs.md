@@ -247,6 +247,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP9-1](bugs/bug-GRP9-1-copies-of-a-deleted-group.md) | fixed | A re-created group received the redeliveries of the deleted one | `TestGroupGetsNoRedeliveryOfADeletedOneWithItsName` |
 | [GRP9-2](bugs/bug-GRP9-2-late-failure-survives-a-seek.md) | fixed | A call from before a seek or a deletion counted as a failed attempt | `TestFailureOfACallFromBeforeASeekOrADeletionIsNoAttempt` |
 | [GRP9-3](bugs/bug-GRP9-3-pause-counts-as-a-long-call.md) | fixed | A paused worker's crash made dead letters of valid messages under a short retention | `TestSilenceOfACrashedWorkerIsNoPartOfItsCall` |
+| [GRP10-3](bugs/bug-GRP10-3-exception-for-an-empty-directory.md) | fixed | The manual's exception for an empty directory omitted its condition | None |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
@@ -370,6 +371,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) | fixed | `remove` of a dead last survivor erased the shards that waited for it | `TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard`, `TestRemoveRefusesTheDeadLastHolderOfArchivedMessages`, `TestEmptyDirectoryDoesNotReplaceAnAwaitedSurvivor` |
 | [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | fixed | An idle member got `unconfirmed` dead letters after its replay had ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter`, `TestOnlyTwoAnsweredProbesAfterTheLastAnswerConfirmAReplay` |
 | [LAS9-2b](bugs/bug-LAS9-2b-earlier-request-without-the-duplicate-flag.md) | open | A replay of retry requests without the DUP flag lasts until the next ping | `TestIdleMemberWhoseEarlierRequestLacksTheDuplicateFlagGetsNoDeadLetter` |
+| [LAT10-1](bugs/bug-LAT10-1-frequent-connections-fake-a-puback.md) | fixed | A client that connected over 16 times per second still got a false PUBACK after two power cuts | `TestSessionThatOutrunsTheSkipGetsNoFalsePuback` |
 | [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LCC-1](bugs/bug-LCC-1-late-clean-start-leaves-a-session.md) | fixed | A late Clean Start left an empty session, which the client then resumed | `TestLateCleanStartLeavesNoSessionToResume` |
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |

@@ -22,6 +22,9 @@ const (
 	skipPeriodSeconds = 2 * 60 * 60
 	// skipLeadSeconds moves that restart away from the age 0, which a small clock offset makes negative.
 	skipLeadSeconds = 10 * 60
+	// A generation has one of rangeOffsetCount offsets, which leave three quarters of a range. They repeat after 3 days.
+	rangeOffsetCount = 1 << 18
+	rangeOffsetStep  = countersPerConnection / 4 / rangeOffsetCount
 )
 
 // skipForgottenCounters prepares a record that generation has inherited for its claim.
@@ -30,4 +33,11 @@ func (r *sessionRecord) skipForgottenCounters(generation wire.Generation) {
 	phaseSeconds := uint64((ageSeconds+skipLeadSeconds)%skipPeriodSeconds+skipPeriodSeconds) % skipPeriodSeconds
 	skippedCount := maxForgottenConnectionCount + phaseSeconds*maxForgottenConnectionsPerSecond
 	r.lastCounter += skippedCount * countersPerConnection
+}
+
+// computeRangeOffset returns the number of counters that a connection leaves unused at the start of its range. If the
+// skip was too short, the connection thus reuses a forgotten range but none of its counters. A shard then answers that
+// the outcome is unknown, and not with another message's success.
+func computeRangeOffset(generation wire.Generation) uint64 {
+	return uint64(generation) % rangeOffsetCount * rangeOffsetStep
 }

@@ -52,6 +52,24 @@ func (c *cluster) publishFromFourSessions(observer *client, payload string) (rec
 	return len(messages)
 }
 
+// attemptPublishesFromFourSessions is publishFromFourSessions for publishes that may fail.
+func (c *cluster) attemptPublishesFromFourSessions(observer *client) (acknowledgedCount, receivedCount int) {
+	for _, clientID := range []string{"a", "b", "c", "d"} {
+		publisher, _ := c.tryConnect(0, clientID, withSession(600))
+		publisher.send(&packets.Publish{Topic: "trip", Payload: []byte("third"), QoS: 1, PacketID: 1})
+		c.run(100 * time.Millisecond)
+		for _, received := range publisher.received {
+			if puback, isPuback := received.(*packets.Puback); isPuback && puback.ReasonCode == 0 {
+				acknowledgedCount++
+			}
+		}
+		publisher.closeSocket()
+	}
+	c.run(100 * time.Millisecond)
+	messages, _ := observer.receiveWithoutPuback()
+	return acknowledgedCount, len(messages)
+}
+
 func TestSessionThatIsInheritedTwiceTakesNoNewPublishForADuplicate(t *testing.T) {
 	for name, test := range map[string]struct {
 		recordAge       time.Duration
@@ -85,10 +103,35 @@ func TestSessionThatIsInheritedAgainAfterOnePeriodOfTheSkip(t *testing.T) {
 	c.publishFromFourSessions(observer, "first")
 	generation := c.makeGeneration(time.Second)
 	c.rollBackSessions(generation)
-	c.publishFromFourSessions(observer, "second")
+	for range 2 {
+		c.publishFromFourSessions(observer, "second")
+	}
 	c.rollBackSessions(generation + wire.Generation(2*time.Hour/time.Second))
-	receivedCount := c.publishFromFourSessions(observer, "third")
-	knownbug.Expect(t, "REC10-2b", receivedCount < 4, "%d of 4 acknowledged messages arrive", receivedCount)
+	acknowledgedCount, _ := c.attemptPublishesFromFourSessions(observer)
+	knownbug.Expect(t, "REC10-2b", acknowledgedCount < 4, "%d of 4 publishes are acknowledged", acknowledgedCount)
+}
+
+func TestSessionThatOutrunsTheSkipGetsNoFalsePuback(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"frequent connections": time.Second, "one period": 2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			observer := c.connect(1, "observer")
+			observer.subscribe("trip")
+			c.publishFromFourSessions(observer, "first")
+			generation := c.makeGeneration(time.Second)
+			c.rollBackSessions(generation)
+			for range 20 {
+				c.publishFromFourSessions(observer, "second")
+			}
+			c.rollBackSessions(generation + wire.Generation(delay/time.Second))
+			acknowledgedCount, receivedCount := 0, 0
+			for range 22 {
+				acknowledgedCount, receivedCount = c.attemptPublishesFromFourSessions(observer)
+				checkEqual(t, "received messages", receivedCount, acknowledgedCount)
+			}
+			checkEqual(t, "acknowledgments beyond the earlier ranges", acknowledgedCount, 4)
+		})
+	}
 }
 
 func TestReconnectAfterTheInheritanceOfAnOldRecordCancelsADelayedWill(t *testing.T) {

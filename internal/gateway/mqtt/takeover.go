@@ -200,6 +200,7 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	s.producer, s.lastCounter = h.client.server.drawID(), 0
 	if stored != nil && stored.lastCounter < maxInheritedCounter {
 		s.producer, s.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
+		s.lastCounter += computeRangeOffset(h.client.server.gateway.Routes.GetRoute(s.shard).Generation)
 		h.inheritFence(stored)
 	}
 	s.lastCounter++
