@@ -247,6 +247,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP9-1](bugs/bug-GRP9-1-copies-of-a-deleted-group.md) | fixed | A re-created group received the redeliveries of the deleted one | `TestGroupGetsNoRedeliveryOfADeletedOneWithItsName` |
 | [GRP9-2](bugs/bug-GRP9-2-late-failure-survives-a-seek.md) | fixed | A call from before a seek or a deletion counted as a failed attempt | `TestFailureOfACallFromBeforeASeekOrADeletionIsNoAttempt` |
 | [GRP9-3](bugs/bug-GRP9-3-pause-counts-as-a-long-call.md) | fixed | A paused worker's crash made dead letters of valid messages under a short retention | `TestSilenceOfACrashedWorkerIsNoPartOfItsCall` |
+| [GRP10-1](bugs/bug-GRP10-1-slow-call-fills-the-share.md) | fixed | Beside other groups' backlogs, one slow call stops a member's other topics | `TestSlowCallStopsNoOtherTopicWithoutAShare` |
+| [GRP10-2](bugs/bug-GRP10-2-share-limits-running-calls.md) | fixed | Other groups' backlogs cut a member's concurrency to a tenth | `TestEveryCallGetsAMessageWithoutAShare` |
 | [GRP10-3](bugs/bug-GRP10-3-exception-for-an-empty-directory.md) | fixed | The manual's exception for an empty directory omitted its condition | None |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
@@ -391,6 +393,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LIM8-3](bugs/bug-LIM8-3-delayed-broker-copies-slowly.md) | fixed | A delayed broker's backfill kept its smallest window | `TestBackfillOfADelayedBrokerGrowsItsWindow` |
 | [LIM10-1](bugs/bug-LIM10-1-one-capped-link-between-two-hosts.md) | fixed | One capped link between two hosts stalled publishes for as long as it lasted | `TestCappedLinkBetweenTwoHostsIsBypassed` |
 | [LIM10-2](bugs/bug-LIM10-2-read-ahead-evicts-healthy-workers.md) | fixed | The read-ahead of many groups evicts healthy workers, which counts as their crash | `TestBacklogsOfManyGroupsStayWithinTheGatewaysBuffers`, `TestGatewaysCloseCountsAnAttemptOnlyForAnOverdueCall`, `TestOnlyAClientsFaultClosesItsMembersAsFailed`, `TestCloseThatTheGatewayDecidesCountsNoAttempt` |
+| [LIM10-2b](bugs/bug-LIM10-2b-starved-members-exceed-the-share.md) | open | Members with a starved call read ahead beyond their share | `TestBacklogOfOneTopicStaysWithinTheShare` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | fixed | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages`, `TestNewMessagesAgeFromTheEndOfALoad` |
 | [LIM-3c](bugs/bug-LIM-3c-full-brokers-during-a-load.md) | open | New messages expire during a load if the brokers cannot keep them | `TestMessagesThatALoadKeepsGiveWayToPublishes` |

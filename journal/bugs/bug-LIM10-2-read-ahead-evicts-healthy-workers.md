@@ -15,7 +15,7 @@ An independent model tester found it on real processes. 600 groups of two SDK me
 - A member whose timeout has passed at the close.
 - An MQTT call that has taken over half of its member's lifetime when the token expires. Tokens that are shorter than the timeout would otherwise repeat a hanging call forever.
 
-**Fix of the read-ahead** (`group/read_ahead.go`). The members charge one budget for each message. Below 5/8 of the buffers' capacity nothing changes. Above it, each reads within an equal share of a further 2/8, which counts its queues, strands and deliveries, and frees its spare buffers. A member without a queue or a pending delivery may always read one message.
+**Fix of the read-ahead** (`group/read_ahead.go`). The members charge one budget for each message. Below 5/8 of the buffers' capacity nothing changes. Above it, each reads within an equal share of a further 2/8, which counts its queues and the strands that wait for a call, and frees its spare buffers. A member with empty queues or a starved call may always read. The first version counted deliveries too, which caused [GRP10-1](bug-GRP10-1-slow-call-fills-the-share.md) and [GRP10-2](bug-GRP10-2-share-limits-running-calls.md); the result and the cost below are its measurements. [LIM10-2b](bug-LIM10-2b-starved-members-exceed-the-share.md) remains.
 
 Two other designs were rejected without a measurement. A fixed share slows one busy member among many idle ones. With a threshold that is a fraction of the free memory, the first members take nearly everything, and the later ones read single messages until those backlogs end.
 

@@ -4,8 +4,8 @@ import "math"
 
 // All members of a gateway read ahead into its clients' buffers, where an excess closes connections. Below
 // unrestrictedEighths of that capacity, only each member's own limits apply. Above, a member reads only within an equal
-// share of sharedEighths, and at the capacity not at all. A member without a queue or a pending delivery may always
-// read one message, so none waits for the memory of another.
+// share of sharedEighths, and at the capacity not at all. The share does not apply to a member with empty queues or a
+// starved call, so no call waits for the memory of another member.
 const (
 	unrestrictedEighths = 5
 	sharedEighths       = 2
@@ -51,14 +51,15 @@ func (m *Member) chargeReadAhead() {
 	m.chargedBytes = byteCount
 }
 
-// hasQueueRoom reports whether the member holds less than 1/divisor of both maxQueuedBytes and its share. Failing
-// strands and stalled queues do not count, since they must not stop the member's other topics.
+// hasQueueRoom reports whether the member's queues hold less than 1/divisor of both maxQueuedBytes and its share.
+// Deliveries, reserves and stalled queues do not count, since they must not stop the member's other topics.
 func (m *Member) hasQueueRoom(divisor int) bool {
 	m.chargeReadAhead()
-	queuedBytes := m.countUnreservedBytes() - m.stalledBytes
-	if queuedBytes <= 0 && m.pendingCount == 0 {
-		return true
+	queuedBytes, waitingCount := m.countUnreservedBytes()-m.stalledBytes, m.turns[laneOrdinary].count
+	if queuedBytes*divisor >= maxQueuedBytes {
+		return false
 	}
-	heldBytes := queuedBytes + m.sent.Len()*deliveryBytes + (m.topicStrandCount-m.failingStrandCount)*strandBytes
-	return queuedBytes*divisor < maxQueuedBytes && heldBytes*divisor < m.tier.readAhead.computeShare()
+	hasStarvedCall := m.busyStrandCount < m.credit.concurrency && waitingCount == 0
+	return queuedBytes <= 0 || hasStarvedCall ||
+		(queuedBytes+waitingCount*strandBytes)*divisor < m.tier.readAhead.computeShare()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -83,4 +84,49 @@ func TestBacklogsOfManyGroupsStayWithinTheGatewaysBuffers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// joinWithoutShare returns a member on a gateway whose read-ahead budget is exhausted.
+func (h *harness) joinWithoutShare() *topicWorker {
+	w := h.joinTopicWorker(1)
+	h.runFor(time.Second)
+	h.runOnGateway(func() { h.gateway.Groups.LimitReadAhead(0) })
+	return w
+}
+
+func TestSlowCallStopsNoOtherTopicWithoutAShare(t *testing.T) {
+	for _, slowMessageCount := range []int{1, 20} {
+		t.Run(fmt.Sprint(slowMessageCount, " messages of the slow topic"), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			w := h.joinWithoutShare()
+			h.publishTo("job/slow", listNumbers(slowMessageCount, 0)...)
+			h.checkEqual("the slow call has started", len(w.takeBatch()) > 0, true)
+			for index := range 50 {
+				h.publishTo(fmt.Sprint("job/", index), "fast")
+				h.checkEqual("the handled payloads", fmt.Sprint(w.acknowledgeAll()), "[fast]")
+			}
+		})
+	}
+}
+
+func TestEveryCallGetsAMessageWithoutAShare(t *testing.T) {
+	const concurrency = 200
+	h := newHarness(t, 0, 0)
+	w := h.joinWithoutShare()
+	h.runOnGateway(func() { w.member.GrantCredit(1, concurrency) })
+	for index := range concurrency {
+		h.publishTo(fmt.Sprint("job/", index), "job")
+	}
+	h.checkEqual("the number of running calls", len(w.takeBatch()), concurrency)
+}
+
+func TestBacklogOfOneTopicStaysWithinTheShare(t *testing.T) {
+	const payloadBytes = 10_000
+	h := newHarness(t, 0, 0)
+	w := h.joinWithoutShare()
+	for _, payload := range listNumbers(10, payloadBytes) {
+		h.publishTo("job/busy", payload)
+	}
+	byteCount := w.member.CountBufferedBytes()
+	knownbug.Expect(t, "LIM10-2b", byteCount > 4*payloadBytes, "the member holds %d bytes", byteCount)
 }
