@@ -385,7 +385,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | fixed | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed`, `TestLowerDirectoryKeepsTheAddressesOfTheHigher` |
 | [LED10-1](bugs/bug-LED10-1-repetition-at-a-raised-qos.md) | fixed | A delivery at QoS 1 was repeated at QoS 2 | `TestRepetitionKeepsQoS1AfterASubscribeAtQoS2` |
 | [LED10-2](bugs/bug-LED10-2-subscribe-after-a-raised-qos.md) | fixed | A SUBSCRIBE after a raised QoS lacked a topic's retained message | `TestSubscribeAfterARaisedQoSGetsTheRetainedMessage` |
-| [LED10-3](bugs/bug-LED10-3-expiry-notice-outside-the-group.md) | open | A group's notice of a message's own expiry can be late or lost | `TestExpiryNoticeOfAGroupPrecedesLaterMessagesAcrossAHandover`, `TestUnacknowledgedExpiryNoticeOfAGroupIsRepeated` |
+| [LED10-3](bugs/bug-LED10-3-expiry-notice-outside-the-group.md) | fixed | A group's notice of a message's own expiry can be late or lost | `TestExpiryNoticeOfAGroupPrecedesLaterMessagesAcrossAHandover`, `TestUnacknowledgedExpiryNoticeOfAGroupIsRepeated`, `TestEachExpiredMessageOfAGroupHasANoticeUnderCrashes` |
 | [LED10-4](bugs/bug-LED10-4-probe-with-an-identifier-in-flight.md) | fixed | A probe was skipped for good if its identifier was in flight | `TestProbeFollowsTheDeliveryThatHadItsIdentifier` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md) | fixed | A passing delay stopped a zone's repair for 10 minutes | `TestCapacityFromBeforeALossStopsNoRepair` |

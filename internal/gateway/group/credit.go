@@ -85,7 +85,7 @@ func (s *strand) hasCredit() bool {
 	m := s.member
 	hasBytes := m.credit.concurrency == 1 || m.pendingBytes < maxPendingBytes/2 ||
 		s.inFlightBytes < maxPendingBytes/2/m.credit.concurrency
-	return hasBytes && int(s.inFlightCount) < m.computeStrandLimit()
+	return hasBytes && int(s.inFlightCount-s.creditFreeCount) < m.computeStrandLimit()
 }
 
 // DisableRetries records that the worker reports no failure without leaving, so a strand can have several

@@ -64,8 +64,9 @@ type delivery struct {
 	// evidence is what a failure of a retry gives.
 	evidence evidence
 	lane     lane
-	// hasExpired means that the sink has answered Expired.
-	hasExpired bool
+	// hasExpired means that the sink has answered Expired or Withheld. isCreditFree is set for Withheld, except in a
+	// strand with a failure.
+	hasExpired, isCreditFree bool
 }
 
 // failureReport describes one failure of a member.
@@ -93,6 +94,8 @@ type deliveries struct {
 	// These count the deliveries in deliveryPending. keptBytes is the part of pendingBytes that has a copy.
 	pendingCount, pendingBytes, keptBytes int
 	acknowledgedCount, expiredCount       uint64
+	// creditFreeCount is the part of pendingCount with isCreditFree.
+	creditFreeCount int
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
 	// busyStrandCount counts the strands with a delivery in flight.
@@ -138,7 +141,8 @@ func (m *Member) getAcknowledgmentDeadline() time.Duration {
 	return m.progressedAt + m.request.Timeout
 }
 
-// deliver passes message to the sink, and keeps record if the sink takes it. It returns Completed for Expired.
+// deliver passes message to the sink, and keeps record if the sink takes it. It returns Completed for Expired,
+// and Sent for Withheld.
 func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	now := m.tier.getTime()
 	if !m.isAwaitingWorker() {
@@ -146,7 +150,7 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	}
 	m.scheduleTick()
 	message.Sequence = m.getLastSequence() + 1
-	record.precedingCount = int32(m.pendingCount)
+	record.precedingCount = int32(m.pendingCount - m.creditFreeCount)
 	if record.batchLimit != m.sentBatchLimit && m.request.SetBatchLimit != nil {
 		m.sentBatchLimit = record.batchLimit
 		m.request.SetBatchLimit(record.batchLimit)
@@ -159,6 +163,9 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	case Completed, Expired:
 		record.state, record.hasExpired, outcome = deliveryAcknowledged, outcome == Expired, Completed
 		m.acknowledgedCount++
+	case Withheld:
+		record.hasExpired, record.isCreditFree, outcome = true, record.strand.failure == nil, Sent
+		fallthrough
 	case Sent:
 		m.countPending(&record, 1)
 	}
@@ -173,6 +180,9 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 func (m *Member) countPending(counted *delivery, sign int) {
 	m.pendingCount += sign
 	m.pendingBytes += sign * int(counted.contentBytes)
+	if counted.isCreditFree {
+		m.creditFreeCount += sign
+	}
 	if counted.kept != nil {
 		m.keptBytes += sign * int(counted.contentBytes)
 	}
@@ -223,6 +233,9 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 		m.paceRetry(&record)
 	}
 	m.isExclusive = outcome == Sent && s.needsExclusiveAttempt()
+	if m.getDelivery(message.Sequence).isCreditFree {
+		s.addCreditFreeDelivery()
+	}
 	if s.inFlightCount == 0 {
 		s.oldestSequence = message.Sequence
 		m.busyStrandCount++
@@ -292,6 +305,8 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 		m.finishNotice(*resolved)
 		m.retireDeliveries()
 		return
+	case resolved.state == deliveryAcknowledged && resolved.isCreditFree:
+		m.acknowledgedCount++
 	case resolved.state == deliveryAcknowledged:
 		m.acknowledgedCount++
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
@@ -312,6 +327,9 @@ func (s *strand) applyResults() {
 		s.oldestSequence = oldest.nextSequence
 		if s.inFlightCount--; s.inFlightCount == 0 {
 			m.busyStrandCount--
+		}
+		if oldest.isCreditFree {
+			s.creditFreeCount--
 		}
 		s.inFlightBytes -= int(oldest.contentBytes)
 		s.applyResult(oldest)
@@ -372,6 +390,7 @@ func (m *Member) retireDeliveries() {
 
 // abandonDeliveries resolves the pending deliveries of a closed member.
 func (m *Member) abandonDeliveries(reason CloseReason) {
+	m.returnWithheldMessages()
 	lastSequence := m.getLastSequence()
 	if reason == timedOut && !m.request.LacksRecall {
 		reason = Failed

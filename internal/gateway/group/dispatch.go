@@ -117,7 +117,7 @@ func (m *Member) canDeliver() bool {
 }
 
 func (m *Member) isWithinLimits() bool {
-	return m.pendingCount < m.credit.computeLimit(m.tier.getTime()) && m.pendingBytes < maxPendingBytes
+	return m.pendingCount-m.creditFreeCount < m.credit.computeLimit(m.tier.getTime()) && m.pendingBytes < maxPendingBytes
 }
 
 // canTakeTurn takes a strand of a member that can deliver. If it is false, a later result lists the strand again.
@@ -203,7 +203,7 @@ func (s *strand) sendHead() bool {
 		return false
 	case TooLarge:
 		s.head = headUnlisted
-	case Sent, Completed, Expired:
+	case Sent, Completed, Expired, Withheld:
 		s.popEntry()
 	}
 	return true

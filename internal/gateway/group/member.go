@@ -32,6 +32,8 @@ const (
 	Completed
 	// Expired is Completed for a message that the sink has dropped, so that no worker has handled it.
 	Expired
+	// Withheld is Expired, but the message stays pending until the worker has acknowledged a notice of it (expiry.go).
+	Withheld
 	// TooLarge means that the client cannot receive the message. It does not apply to a gap notice.
 	TooLarge
 )

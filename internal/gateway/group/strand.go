@@ -97,6 +97,8 @@ type strand struct {
 	sequenceAtFailure uint64
 	inFlightBytes     int
 	inFlightCount     int32
+	// creditFreeCount is the part of inFlightCount with delivery.isCreditFree.
+	creditFreeCount int32
 	// epoch invalidates the strand's tickets.
 	epoch uint32
 	topicState

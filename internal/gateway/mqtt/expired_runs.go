@@ -13,7 +13,7 @@ import (
 // one notice. That precedes the subscription's next delivery, or follows the run's start by expiredRunDelay.
 //
 // The saved cursors precede a run until the client has its notice, so that the next connection repeats it. A group
-// instead finishes an expired message at once, since one that awaited the notice would hold up its topic.
+// keeps the run's messages pending until then (group.Withheld).
 
 // expiredRunDelay outlasts the reads with which a subscription catches up.
 const expiredRunDelay = 100 * time.Millisecond
@@ -25,6 +25,8 @@ type expiredRun struct {
 	// topic and position are those of the last message. If the run has several topics, they are the filter and zero.
 	topic    string
 	position wire.Position
+	// firstSequence and lastSequence are those of a group's deliveries, or 0.
+	firstSequence, lastSequence uint64
 }
 
 // expiredRuns holds a connection's runs. Its methods accept a nil receiver.
@@ -40,6 +42,13 @@ func (r *expiredRuns) findOpenRun(source *subscription) *expiredRun {
 		return nil
 	}
 	return r.open[source]
+}
+
+func (r *expiredRuns) findAnnouncedRun(proof *origin) *expiredRun {
+	if r == nil {
+		return nil
+	}
+	return r.announced[*proof]
 }
 
 func (r *expiredRuns) completeRun(completed *origin) {
@@ -65,8 +74,11 @@ func (r *expiredRuns) listOrigins(yield func(*origin) bool) {
 // extendExpiredRun drops a live message, or one of a group.
 func (o *outbox) extendExpiredRun(expired *delivery) {
 	source := expired.subscription
+	var sequence uint64
 	if expired.kind == kindShared {
-		expired.cursorBefore = wire.Position{} // Without a sequence, the notice's PUBACK acknowledges nothing in the group.
+		// The notice is no delivery of the group, so it has no Sequence. Epoch makes its origin unique in announced.
+		sequence = expired.cursorBefore.Sequence
+		expired.cursorBefore = wire.Position{Epoch: sequence}
 	}
 	if o.expiredRuns == nil {
 		o.expiredRuns = &expiredRuns{open: map[*subscription]*expiredRun{}, announced: map[origin]*expiredRun{}}
@@ -74,9 +86,11 @@ func (o *outbox) extendExpiredRun(expired *delivery) {
 	run := o.expiredRuns.open[source]
 	if run == nil {
 		run = &expiredRun{first: expired.origin, origins: map[wire.ShardID]origin{}, topic: string(expired.topic)}
+		run.firstSequence = sequence
 		o.expiredRuns.open[source] = run
 		o.scheduleExpiryNotice(run)
 	}
+	run.lastSequence = sequence
 	if _, found := run.origins[expired.cursorIndex]; !found {
 		run.origins[expired.cursorIndex] = expired.origin
 	}
@@ -93,6 +107,7 @@ func (o *outbox) scheduleExpiryNotice(run *expiredRun) {
 		case o.client.IsClosed() || o.expiredRuns.findOpenRun(source) != run:
 		case source.isRemoved:
 			delete(o.expiredRuns.open, source)
+			o.scheduleRunResult(run, wire.GroupReturned)
 		case !o.sendExpiryNotice(run, nil, 0):
 			o.scheduleExpiryNotice(run)
 		}
@@ -111,9 +126,27 @@ func (o *outbox) sendExpiryNotice(run *expiredRun, successor *delivery, successo
 	delete(runs.open, source)
 	runs.announced[proof] = run
 	if o.sendDelivery(&notice) {
+		if source.options.GetQoS() == 0 {
+			o.scheduleRunResult(run, wire.GroupAcknowledged) // No PUBACK follows.
+		}
 		return true
 	}
 	delete(runs.announced, proof)
 	runs.open[source] = run
 	return false
+}
+
+// scheduleRunResult uses a task, since the group may be in a call of its sink.
+func (o *outbox) scheduleRunResult(run *expiredRun, outcome wire.GroupOutcome) {
+	if run.first.kind != kindShared {
+		return
+	}
+	member := run.first.subscription.member
+	o.client.server.schedule(0, func() {
+		if !o.client.IsClosed() {
+			member.resolveExpiredRun(run, outcome)
+			member.resumeInTurn()
+			o.resumeDeliveries()
+		}
+	})
 }

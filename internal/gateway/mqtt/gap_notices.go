@@ -65,6 +65,9 @@ func (o *outbox) replaceDelivery(dropped *delivery, reason string) bool {
 		if dropped.kind == kindShared && !o.loss.isSaved {
 			return false
 		}
+		if run := o.expiredRuns.findAnnouncedRun(&dropped.origin); run != nil {
+			o.scheduleRunResult(run, wire.GroupAcknowledged)
+		}
 		o.completeDelivery(dropped.origin)
 		return true
 	case !o.client.sendsPositions, dropped.kind == kindRetained && reason != reasonTooLarge:

@@ -288,6 +288,9 @@ func (o *outbox) handleAcknowledgment(request packet.Packet, isAnswered bool) *p
 	if !o.window.acknowledge(packetID, &sent, reason) {
 		return nil
 	}
+	if run := o.expiredRuns.findAnnouncedRun(&sent.origin); run != nil && run.first.kind == kindShared {
+		run.first.subscription.member.resolveExpiredRun(run, wire.GroupAcknowledged)
+	}
 	o.completeDelivery(sent.origin)
 	if sent.kind == kindShared {
 		sent.subscription.member.recordPuback(packetID, &sent, isAnswered)

@@ -134,6 +134,9 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 		return m.block()
 	case m.hasExpired:
 		m.RecordExpiredMessage(message.Topic)
+		if m.outbox.client.sendsPositions {
+			return group.Withheld
+		}
 		return group.Expired
 	case m.isOversize:
 		return group.TooLarge
@@ -175,6 +178,11 @@ func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Positio
 func (m *sharedMember) acknowledge(acknowledged *origin) {
 	m.Acknowledge(acknowledged.cursorBefore.Sequence, acknowledged.cursorBefore.Sequence)
 	m.resumeInTurn()
+}
+
+// resolveExpiredRun passes the result for the run's messages to the group.
+func (m *sharedMember) resolveExpiredRun(run *expiredRun, outcome wire.GroupOutcome) {
+	m.HandleResult(&wire.GroupResult{Outcome: outcome, FirstSequence: run.firstSequence, LastSequence: run.lastSequence})
 }
 
 // requestRetry counts a failed attempt for a kindShared delivery. Its PUBACK then has no effect.

@@ -1,25 +1,28 @@
 package mqtt_test
 
 import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 const carsGroupFilter = "$share/g/cars/+"
 
 // joinAfterExpiry returns a member with positions, whose group's only message has passed its own expiry.
-func (c *cluster) joinAfterExpiry(driver *client, topic string) (worker *client, notice string) {
-	worker = c.connect(0, "worker")
+func (c *cluster) joinAfterExpiry(driver *client, topic string, options ...connectOption) (*client, string) {
+	worker := c.connect(0, "worker")
 	worker.subscribe(carsGroupFilter)
 	worker.closeSocket()
-	notice = formatExpiryNotice(topic, driver.publishExpiring(topic))
+	notice := formatExpiryNotice(topic, driver.publishExpiring(topic))
 	c.run(2 * time.Second)
-	worker = c.connect(0, "worker", withPositions)
+	worker = c.connect(0, "worker", append(options, withPositions)...)
 	worker.subscribe(carsGroupFilter)
 	return worker, notice
 }
@@ -32,10 +35,10 @@ func TestExpiryNoticeOfAGroupPrecedesLaterMessagesAcrossAHandover(t *testing.T) 
 	next := c.connect(0, "next", withPositions)
 	next.subscribe(carsGroupFilter)
 	driver.publish(topic, "event")
-	checkEqual(t, "delivery to the next member", string(expect[*packets.Publish](next).Payload), "event")
-	isLate := len(worker.received) == 0
+	c.run(time.Second)
+	checkEqual(t, "deliveries to the next member before the notice's PUBACK", len(next.received), 0)
 	worker.expectPayloads(notice)
-	knownbug.Expect(t, "LED10-3", isLate, "the notice %s follows the next message of its topic", notice)
+	next.expectPayloads("event")
 }
 
 func TestUnacknowledgedExpiryNoticeOfAGroupIsRepeated(t *testing.T) {
@@ -47,6 +50,180 @@ func TestUnacknowledgedExpiryNoticeOfAGroupIsRepeated(t *testing.T) {
 	next := c.connect(1, "next", withPositions)
 	next.subscribe(carsGroupFilter)
 	driver.publish("cars/1", "event")
-	first := string(expect[*packets.Publish](next).Payload)
-	knownbug.Expect(t, "LED10-3", first == "event", "the next member's first delivery is %q, expected %s", first, notice)
+	next.expectPayloads(notice, "event")
+}
+
+// expectNextMemberPayloads joins a member with positions, and waits for any backoff.
+func (c *cluster) expectNextMemberPayloads(expected ...string) {
+	c.t.Helper()
+	next := c.connect(1, "next", withPositions)
+	next.subscribe(carsGroupFilter)
+	c.run(5 * time.Second)
+	next.expectPayloads(expected...)
+}
+
+func TestExpiryNoticeOfAGroupAtQoS0IsRepeatedUntilItsSuccessorIsAcknowledged(t *testing.T) {
+	for _, isAcknowledged := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		driver := c.connect(1, "driver", withPositions)
+		worker, notice := c.joinAfterExpiry(driver, "cars/1", withReceiveMaximum(1))
+		driver.publish("cars/1", "event")
+		checkEqual(t, "QoS of the notice", expect[*packets.Publish](worker).QoS, 0)
+		event, expected := expect[*packets.Publish](worker), []string{notice, "event"}
+		if isAcknowledged {
+			worker.send(&packets.Puback{PacketID: event.PacketID})
+			expected = nil
+		}
+		c.run(10 * time.Millisecond)
+		worker.closeSocket()
+		c.expectNextMemberPayloads(expected...)
+	}
+}
+
+func TestPubackOfAnExpiryNoticeFinishesOnlyItsOwnRun(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, driver := c.connect(0, "worker"), c.connect(1, "driver", withPositions)
+	worker.subscribe(carsGroupFilter)
+	worker.closeSocket()
+	first := formatExpiryNotice("cars/1", driver.publishExpiring("cars/1"))
+	driver.publish("cars/1", "event")
+	second := formatExpiryNotice("cars/1", driver.publishExpiring("cars/1"))
+	c.run(2 * time.Second)
+	worker = c.connect(0, "worker", withPositions, func(request *packets.Connect) {
+		request.Properties.User = append(request.Properties.User, packets.User{Key: "group_retries", Value: "off"})
+	})
+	worker.subscribe(carsGroupFilter)
+	c.run(time.Second)
+	checkEqual(t, "deliveries in flight", len(worker.received), 3)
+	for _, expected := range []string{first, "event"} {
+		message := expect[*packets.Publish](worker)
+		checkEqual(t, "payload", string(message.Payload), expected)
+		worker.send(&packets.Puback{PacketID: message.PacketID})
+	}
+	c.run(10 * time.Millisecond)
+	worker.closeSocket()
+	c.expectNextMemberPayloads(second)
+}
+
+func TestExpiryNoticeOfAGroupMovesAfterAnUnsubscribe(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, notice := c.joinAfterExpiry(c.connect(1, "driver", withPositions), "cars/1")
+	c.run(30 * time.Millisecond)
+	worker.send(&packets.Unsubscribe{PacketID: 9, Topics: []string{carsGroupFilter}})
+	expect[*packets.Unsuback](worker)
+	c.expectNextMemberPayloads(notice)
+}
+
+func TestRunOfExpiredTopicsOfAGroupHasOneNotice(t *testing.T) {
+	for qos := range byte(2) {
+		c := newCluster(t, 1, gateway.Config{})
+		worker, driver := c.connect(0, "worker"), c.connect(1, "driver")
+		worker.subscribe(carsGroupFilter)
+		worker.closeSocket()
+		for index := range 1000 {
+			driver.publishExpiring(fmt.Sprint("cars/", index%200))
+		}
+		c.run(2 * time.Second)
+		worker = c.connect(0, "worker", withPositions)
+		worker.trySubscribe(nil, packets.SubOptions{Topic: carsGroupFilter, QoS: qos})
+		worker.expectPayloads(formatExpiryNotice(carsGroupFilter, ""))
+		worker.closeSocket()
+		c.expectNextMemberPayloads()
+	}
+}
+
+// Each message that follows a run is about to expire, and would if it waited for the notice's PUBACK.
+func TestExpiryNoticesStarveNoSlowMember(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, driver := c.connect(0, "worker", withPositions, withReceiveMaximum(1)), c.connect(1, "driver")
+	worker.subscribe(carsGroupFilter)
+	countsByTopic := map[string]int{}
+	for range 20 {
+		for range 10 {
+			driver.publishExpiring("cars/1")
+			c.run(50 * time.Millisecond)
+		}
+		for len(worker.received) > 0 {
+			message := expect[*packets.Publish](worker)
+			if countsByTopic[message.Topic]++; message.QoS > 0 {
+				worker.send(&packets.Puback{PacketID: message.PacketID})
+			}
+		}
+	}
+	checkEqual(t, "messages", countsByTopic["cars/1"], 20)
+	checkEqual(t, "most messages follow a notice", countsByTopic["$hivelane/gap"] > 15, true)
+}
+
+// Members stall, crash and join at random. The first unfinished message of a topic must be acknowledged, or be covered
+// by a notice that a member has received, before any member acknowledges a later one.
+func TestEachExpiredMessageOfAGroupHasANoticeUnderCrashes(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runExpiryScenario(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+func runExpiryScenario(t *testing.T, random *rand.Rand) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver, topics := c.connect(1, "driver", withPositions), []string{"cars/0", "cars/1", "cars/2"}
+	joinCount := 0
+	joinGroup := func() *client {
+		joinCount++
+		receiveMaximum := withReceiveMaximum([]uint16{1, 2, 100}[random.IntN(3)])
+		worker := c.connect(random.IntN(2), fmt.Sprint("worker", joinCount), withPositions, receiveMaximum)
+		worker.subscribe(carsGroupFilter)
+		return worker
+	}
+	// unfinished has each topic's positions in order. A notice for the filter has none, so it covers earlier publishes.
+	unfinished, coveredCounts := map[string][]string{}, map[string]int{}
+	acknowledgeDeliveries := func(worker *client) {
+		for len(worker.received) > 0 {
+			message := expect[*packets.Publish](worker)
+			finished := struct{ Topic, Position string }{message.Topic, getUser(message.Properties, "position")}
+			isNotice := message.Topic == "$hivelane/gap"
+			if isNotice {
+				checkEqual(t, "error of the notice", json.Unmarshal(message.Payload, &finished), nil)
+			}
+			if finished.Topic == carsGroupFilter {
+				for _, topic := range topics {
+					coveredCounts[topic] = len(unfinished[topic])
+				}
+			} else if index := slices.Index(unfinished[finished.Topic], finished.Position); index >= 0 {
+				if !isNotice && index > coveredCounts[finished.Topic] {
+					t.Fatalf("%v follows %v without a notice", finished, unfinished[finished.Topic][:index])
+				}
+				unfinished[finished.Topic] = unfinished[finished.Topic][index+1:]
+				coveredCounts[finished.Topic] = max(coveredCounts[finished.Topic]-index-1, 0)
+			}
+			if message.QoS > 0 {
+				worker.send(&packets.Puback{PacketID: message.PacketID})
+			}
+		}
+	}
+	workers := []*client{joinGroup(), joinGroup()}
+	for range 150 {
+		switch index, action := random.IntN(2), random.IntN(20); {
+		case action < 8:
+			topic := topics[random.IntN(len(topics))]
+			unfinished[topic] = append(unfinished[topic], driver.publishExpiring(topic))
+		case action < 10:
+			topic := topics[random.IntN(len(topics))]
+			answer := driver.tryPublish(packets.Publish{Topic: topic})
+			unfinished[topic] = append(unfinished[topic], getUser(answer.Properties, "position"))
+		case action < 16:
+			acknowledgeDeliveries(workers[index])
+		case action < 17:
+			workers[index].closeSocket()
+			workers[index] = joinGroup()
+		default:
+			c.run(time.Duration(random.IntN(900)) * time.Millisecond)
+		}
+	}
+	for range 600 {
+		c.run(100 * time.Millisecond)
+		acknowledgeDeliveries(workers[0])
+		acknowledgeDeliveries(workers[1])
+	}
+	for _, topic := range topics {
+		checkEqual(t, "messages without a delivery or notice on "+topic, len(unfinished[topic])-coveredCounts[topic], 0)
+	}
 }
