@@ -43,3 +43,18 @@ This commit has [both later changes](second-slow-host.md) for two slow hosts. Fi
 | LIM-4, LIM-6, LIM-7, LIM-8, TOP-3, TOP-4 and TOP-5 | Each passed three times |
 
 Two runs of one script failed, so no fleet ran with this commit.
+
+## At 537d1e4e, the last series
+
+This commit also ignores a previous leader's crossing pre-vote. It alternated with 9bf675b9 on an idle machine, five scripts at a time. All 27 of its controls passed.
+
+| Scenario | 9bf675b9 | Candidate |
+|---|---|---|
+| A zone's loss and return on capped links (DSN-1), s | **11.9; 12.1; 7.1** | 0.14; 0.36; 1.28 |
+| The same without a repair (DSN-4), s | **7.9**; 0.39; 0.40 | **10.2**; 0.27; 0.85 |
+| Two slow hosts (DSN-2), s | **24.9; 24.3; 23.7** | 0.65; 0.68; 1.77 |
+| Failed runs of LIM-4; LIM-8 | 2; 1 | 0; 0 |
+| Failed runs of LIM-6, LIM-7, TOP-3, TOP-4 and TOP-5 | 3 each | 0 |
+
+One run of the zone without a repair failed, and was not traced. That is 2 of its 9 runs in these series, and counts as [DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md).
+The series was not repeated, and no further change followed. **So neither the million phones nor the whole peak has run with this release.**

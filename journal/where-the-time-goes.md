@@ -75,6 +75,7 @@ It was to follow only once the local reproductions pass, since it takes about 90
 Two slow hosts paused for 1.2, 1.5 and 2.1 s. The small fleet had run before those checks.
 [DSN-1d](bugs/bug-DSN-1d-proxies-overload-the-survivors.md)'s fix then left one pause of 2.2 s in 15 runs of the zone, and none in three of the slow hosts. A returning host ([LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md)) still paused groups for 44 s in one run of three.
 Both have improved since. [Many more runs](overload-scripts.md) then showed that two slow hosts still stall their shards in about one run of seven.
+Three more changes brought that to 1 run of 36, of 2.3 s. In [the last series](overload-scripts.md#at-537d1e4e-the-last-series), the zone's return without a repair paused for 10 s in one run of three.
 
 The release's figures on 6 + 6 hosts, which this run has replaced in `docs/capacity.md`:
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Outcome:** tried and failed
 - **Test:** `TestZoneReturnsOnFullLinks` in `internal/testing/sim`
-- **Known issue:** If the brokers' links are about 90% full on average, or one is 95% full, a lost zone's return can overload them. Deliveries then pause for 2 to 15 s, and publishes can be refused. On real processes whose fullest link was 95% full, 1 of 8 runs paused for over 2 s.
+- **Known issue:** If the brokers' links are about 90% full on average, or one is 95% full, a lost zone's return can overload them. Deliveries then pause for 2 to 15 s, and publishes can be refused. On real processes whose fullest link was 95% full, 1 of 8 runs paused for over 2 s. At 70% load with `--repair-delay 1m`, 2 of 9 paused for 3 and 10 s.
 
 This remained of [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md). A sweep of seeds in the simulator found it, with links that the load fills to three quarters. At bd582c56, 11 of 12 seeds paused for 2.4 to 15 s, and 8 failed publishes.
 On real processes, DSN-1's scenario paused for 4.0 and 6.7 s in 2 of 13 runs. After the fix of [DSN-1d](bug-DSN-1d-proxies-overload-the-survivors.md), it paused for 2.2 s in 1 of 15.
