@@ -250,6 +250,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP10-1](bugs/bug-GRP10-1-slow-call-fills-the-share.md) | fixed | Beside other groups' backlogs, one slow call stops a member's other topics | `TestSlowCallStopsNoOtherTopicWithoutAShare` |
 | [GRP10-2](bugs/bug-GRP10-2-share-limits-running-calls.md) | fixed | Other groups' backlogs cut a member's concurrency to a tenth | `TestEveryCallGetsAMessageWithoutAShare` |
 | [GRP10-3](bugs/bug-GRP10-3-exception-for-an-empty-directory.md) | fixed | The manual's exception for an empty directory omitted its condition | None |
+| [GRP10-4](bugs/bug-GRP10-4-evictions-hide-a-hanging-call.md) | fixed | While a gateway evicts, a hanging MQTT call never counts an attempt | `TestGatewaysCloseCountsAnAttemptOnlyForAnOverdueCall`, `TestOnlyAClientsFaultClosesItsMembersAsFailed` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |

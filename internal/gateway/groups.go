@@ -90,6 +90,7 @@ const (
 	// causeClientFault is a client that is silent, does not read or sends an invalid request, as a handler can cause.
 	causeClientFault closeCause = iota + 1
 	causeTokenExpiry
+	causeEviction
 	causeGatewayDecision
 )
 
@@ -127,6 +128,8 @@ func (c *Client) GetMemberCloseReason() group.CloseReason {
 		return group.ClosedByGateway
 	case c.closeCause == causeTokenExpiry:
 		return group.TokenExpired
+	case c.closeCause == causeEviction:
+		return group.Evicted
 	}
 	return group.Failed
 }

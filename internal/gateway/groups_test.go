@@ -32,7 +32,7 @@ func TestOnlyAClientsFaultClosesItsMembersAsFailed(t *testing.T) {
 			f.RunOn(f.node.Process, func() { f.gateway.DisconnectSubject("eve") })
 		}, group.ClosedByGateway},
 		{"token expiry", func(f *fixture, _ *testClient) { f.RunFor(time.Minute) }, group.TokenExpired},
-		{"eviction of a client that reads", (*fixture).fillBuffersWithUploads, group.ClosedByGateway},
+		{"eviction of a client that reads", (*fixture).fillBuffersWithUploads, group.Evicted},
 		{"eviction of a client that does not read", func(f *fixture, c *testClient) {
 			c.subscribe(1, "map")
 			c.setReadPaused(true)

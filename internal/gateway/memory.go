@@ -255,7 +255,7 @@ func (g *Gateway) evictClients() {
 		}
 		heldBytes := c.charged.bufferBytes
 		excessBytes -= heldBytes
-		m.lastEvicted = c
+		m.lastEvicted, c.closeCause = c, causeEviction
 		if c.Conn.CountQueuedBytes() > 0 && g.Clock.Now-c.progressedAt >= stallTimeout {
 			// A message on which every worker stops reading must still become a dead letter.
 			c.closeCause = causeClientFault

@@ -12,6 +12,7 @@ An independent model tester found it on real processes. 600 groups of two SDK me
 - An idle timeout, an invalid request, and an MQTT close for a refused request or a quota.
 - The takeover of an MQTT session, which means that the worker has lost its connection.
 - The eviction of a connection whose send queue has not moved for 100 ms.
+- The eviction of an MQTT member with a running call ([GRP10-4](bug-GRP10-4-evictions-hide-a-hanging-call.md)).
 - A member whose timeout has passed at the close.
 - An MQTT call that has taken over half of its member's lifetime when the token expires. Tokens that are shorter than the timeout would otherwise repeat a hanging call forever.
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Outcome:** tried and failed
 - **Test:** `TestBacklogOfOneTopicStaysWithinTheShare` in `internal/gateway/group`
-- **Known issue:** A group member whose backlog has fewer topics than it has calls can read ahead up to its own limit even if its gateway is short of memory. Hundreds of them can exceed `--memory-limit`, so the gateway disconnects some, which counts no attempt. Raise the limit or lower their concurrency.
+- **Known issue:** A group member whose backlog has fewer topics than it has calls can read ahead up to its own limit even if its gateway is short of memory. Hundreds of them can exceed `--memory-limit`, so the gateway disconnects some. Raise the limit or lower their concurrency.
 
 What remains of [LIM10-2](bug-LIM10-2-read-ahead-evicts-healthy-workers.md). The test shows one member's excess; the disconnections were not measured for this case.
 

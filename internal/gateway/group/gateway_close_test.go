@@ -19,6 +19,7 @@ func TestGatewaysCloseCountsAnAttemptOnlyForAnOverdueCall(t *testing.T) {
 		{"call within its timeout", group.ClosedByGateway, 0, timeout / 2, "job#1"},
 		{"short call at a token's expiry", group.TokenExpired, timeout / 2, time.Second, "job#1"},
 		{"call for a token's whole lifetime", group.TokenExpired, 0, timeout / 2, "job#2"},
+		{"short call at an eviction", group.Evicted, timeout / 2, time.Second, "job#2"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t, 0, 0)

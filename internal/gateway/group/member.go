@@ -58,6 +58,9 @@ const (
 	// TokenExpired is ClosedByGateway with a timeout of at most half the member's lifetime, unless its worker announces
 	// its calls. Otherwise a call that hangs would count no attempt if each token expires before the timeout.
 	TokenExpired
+	// Evicted is ClosedByGateway if the worker announces its calls or has none, and otherwise Failed. A gateway at its
+	// memory limit prefers a connection whose call hangs, and can evict it before each timeout.
+	Evicted
 	// interrupted counts no attempt, and delays the shards whose calls may still be running.
 	interrupted
 	// timedOut counts an attempt only for the overdue delivery, unless the worker may have others in its call.
@@ -298,7 +301,7 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	if m.state >= memberClosed {
 		return
 	}
-	if reason == ClosedByGateway || reason == TokenExpired {
+	if reason == ClosedByGateway || reason == TokenExpired || reason == Evicted {
 		reason = m.resolveGatewayClose(reason)
 	}
 	m.setState(memberClosed)
@@ -310,8 +313,11 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	}
 }
 
-// resolveGatewayClose returns Moved or timedOut.
+// resolveGatewayClose returns Moved, timedOut or Failed.
 func (m *Member) resolveGatewayClose(reason CloseReason) CloseReason {
+	if reason == Evicted && !m.CanAnnounceCalls() && m.isAwaitingWorker() {
+		return Failed
+	}
 	now := m.tier.getTime()
 	isCallTooLong := reason == TokenExpired && !m.CanAnnounceCalls() && m.isAwaitingWorker() &&
 		now-m.findProgressTime() > (now-m.joinedAt)/2
