@@ -305,7 +305,7 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 		m.finishNotice(*resolved)
 		m.retireDeliveries()
 		return
-	case resolved.state == deliveryAcknowledged && resolved.isCreditFree:
+	case resolved.state == deliveryAcknowledged && resolved.hasExpired:
 		m.acknowledgedCount++
 	case resolved.state == deliveryAcknowledged:
 		m.acknowledgedCount++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,4 +227,32 @@ func runExpiryScenario(t *testing.T, random *rand.Rand) {
 	for _, topic := range topics {
 		checkEqual(t, "messages without a delivery or notice on "+topic, len(unfinished[topic])-coveredCounts[topic], 0)
 	}
+}
+
+// Every call fails, as when a database is down, so no message may become a dead letter for two minutes.
+func TestExpiredRetryIsNoSuccessInAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	getDeadLetters := c.recordDeadLetters()
+	driver, worker := c.connect(1, "driver", withPositions), c.connect(0, "worker", withPositions)
+	worker.subscribe("$share/pricing/cars/+")
+	noticeCount := 0
+	worker.handlePacket = func(received packets.Packet) {
+		message, isMessage := received.(*packets.Publish)
+		switch {
+		case !isMessage:
+		case strings.HasPrefix(message.Topic, "cars/"):
+			worker.requestRetry(message, "")
+		case message.QoS > 0:
+			noticeCount++
+			worker.send(&packets.Puback{PacketID: message.PacketID})
+		}
+	}
+	driver.publish("cars/order", "order")
+	for index := range 200 {
+		driver.publishExpiring(fmt.Sprint("cars/", index))
+		c.run(200 * time.Millisecond)
+	}
+	checkEqual(t, "the member has acknowledged a notice", noticeCount > 0, true)
+	checkEqual(t, "dead letters", getDeadLetters(), "[]")
 }
