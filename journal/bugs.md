@@ -13,21 +13,21 @@ An unmet one is a speed target that only a benchmark shows.
 - **No fix is possible, by the argument in the file (21):** ADM-2c, ADM-3d, CLI9-9b, CLI10-1, HOS9-3b, K1b, K3, K9f, K26b, K42, LAS9-2b, MOB-4b, MQT7-2c,
   PAH-1b, PAH-2, PHO-7b, PHO-14, RTY-3b, UNL-14, UNL-40b, YCO-3c.
 - **Not reached: what remains had no real attempt (7):** API-10b, GRP7-6d, HOS9-2b, HOS9-3c, MOB-6b, PAU-15b, UNL-34.
-- **Fixed, including bugs that other fixes had caused (281):** ADM-14b, ADO-3, ADO-5, API-1, API-2, API-4b, API-5, API-7, API-9, API-14, API-15, ARC7-1, ARC7-2,
+- **Fixed, including bugs that other fixes had caused (282):** ADM-14b, ADO-3, ADO-5, API-1, API-2, API-4b, API-5, API-7, API-9, API-14, API-15, ARC7-1, ARC7-2,
   ARC7-3, ARC7-4, ARC7-5, CLI7-1, CLI7-2, CLI7-2b, CLI7-3, CLI7-4, CLI7-5, CLI9-1, CLI9-3, CLI9-4, CLI9-5, CLI9-6, CLI9-7, CLI9-8, CLI9-9, COG-1, COG-2, COG-3,
   COG-4, COG-5, COG-6, COG-7, COG-8, COG-9, COG-9b, COG-9c, COG-10, COG-11, COG-12, DSN-1, DSN-1c, DSN-1d, DSN-2, DSN-3, DSN-3b, DSN-4, DSN-L4, DSN-P1, DUR-1,
   DUR-2, DUR-3, DUR-4, DUR-5, DUR-6, DUR-7, DUR-8, DUR-9, DUR-10, DUR-11, FIE-1, FIE-2, FIE-3, FIE-4, FIE-5, FIE-6, FIE-7, FIE-8, FMQ-4c, GRP7-1, GRP7-1b,
   GRP7-1c, GRP7-2, GRP7-3, GRP7-4, GRP7-5, GRP7-6, GRP7-6b, GRP7-6c, GRP7-6e, GRP7-7, GRP8-1, GRP8-2, GRP8-6, GRP9-1, GRP9-2, GRP9-3, GRP10-1, GRP10-2, GRP10-3,
-  GRP10-4, HOS9-1, HOS9-2, HOS9-3, HOS9-4, HOS9-5, HOS9-6, HST-P0, K9e, K61, LAS9-1, LAS9-2, LAS10-1, LAT10-1, LEAD-4, LEAD-5, LEAD-6, LEAD-8, LED10-1, LED10-2,
-  LED10-3, LED10-4, LED-1, LIM8-1, LIM8-2, LIM8-3, LIM10-1, LIM10-2, LIM-3, LIM-3b, LIM-4, LIM-5, LIM-6, LIM-7, LIM-8b, MOB-1, MOB-2, MOB-3, MOB-4, MOB-5,
-  MOB-6, MOB-7, MOB-8, MOB-9, MOB-10, MQT7-1, MQT7-2, MQT7-2b, MQT7-3, MQT7-4, MQT9-3, MQT9-4, MQT9-5, MQT9-7, MQT9-7b, OPE-1, OPE-2, OPE-3, OPE-4, OPE-5,
-  OPE-6, OPE-7, OPE-8, OPE-9, OPR7-1, OPR7-2, OPR7-3, OPR7-3c, OPR7-4, OPS7-1, OPS7-2, OPS7-3, OPS7-5, OPS7-7, OPS9-1, OPS9-2, OPS9-3, OPS9-4, OPS9-5, OPS9-6,
-  OPS9-7, OPS10-1, OPS10-2, OPS10-3, OPS10-5, PAC9-1, PAU-7b, PAU-8, PAU-12, PAU-14, PAU-17, PRF-1, PRF-3, PRF-4, PRF-5, RCK-1, RCK-2, RCK-4, REC7-1, REC7-2,
-  REC7-3, REC9-1, REC9-2, REC10-1, REC10-2, REG-2, REL-1, REL-1b, REL-2, RTR-1, SAV7-1, SAV7-2, SAV7-3, SAV7-3b, SAV7-4, SAV7-5, SAV7-6, SDK10-1, SES8-1,
-  SIM10-2, SIM10-3, SIM-EXP, SIM-LAT, STA9-1, STA9-1b, STA9-1c, STA9-2, STA9-3, STA9-4, STA9-5, STA9-6, STA10-1, STA10-2, STA10-3, STA10-4, STP-1, TOP-1,
-  TOP-1b, TOP-3, TOP-4, TOP-5, UNL-3, UNL-4, UNL-4b, UNL-5, UNL-5b, UNL-5c, UNL-9, UNL-10, UNL-12, UNL-13, UNL-15, UNL-16, UNL-17, UNL-20, UNL-24, UNL-25b,
-  UNL-27, UNL-28, UNL-29, UNL-29b, UNL-30, UNL-31, UNL-31b, UNL-32, UNL-32b, UNL-33, UNL-37, UNL-38, UNL-39, UNL-40, UNL-41, UNL-42, UNL-42b, UNL-45, UNL-49,
-  UNL-53, UPG-4b, WEB-1, WEB-2, WEB-3, WEB-4, WEB-5, WEB-6, WEB-6b, WEB-7, WEB-7b.
+  GRP10-4, HOS9-1, HOS9-2, HOS9-3, HOS9-4, HOS9-5, HOS9-6, HST-P0, K9e, K61, LAS9-1, LAS9-2, LAS10-1, LAS10-2, LAT10-1, LEAD-4, LEAD-5, LEAD-6, LEAD-8, LED10-1,
+  LED10-2, LED10-3, LED10-4, LED-1, LIM8-1, LIM8-2, LIM8-3, LIM10-1, LIM10-2, LIM-3, LIM-3b, LIM-4, LIM-5, LIM-6, LIM-7, LIM-8b, MOB-1, MOB-2, MOB-3, MOB-4,
+  MOB-5, MOB-6, MOB-7, MOB-8, MOB-9, MOB-10, MQT7-1, MQT7-2, MQT7-2b, MQT7-3, MQT7-4, MQT9-3, MQT9-4, MQT9-5, MQT9-7, MQT9-7b, OPE-1, OPE-2, OPE-3, OPE-4,
+  OPE-5, OPE-6, OPE-7, OPE-8, OPE-9, OPR7-1, OPR7-2, OPR7-3, OPR7-3c, OPR7-4, OPS7-1, OPS7-2, OPS7-3, OPS7-5, OPS7-7, OPS9-1, OPS9-2, OPS9-3, OPS9-4, OPS9-5,
+  OPS9-6, OPS9-7, OPS10-1, OPS10-2, OPS10-3, OPS10-5, PAC9-1, PAU-7b, PAU-8, PAU-12, PAU-14, PAU-17, PRF-1, PRF-3, PRF-4, PRF-5, RCK-1, RCK-2, RCK-4, REC7-1,
+  REC7-2, REC7-3, REC9-1, REC9-2, REC10-1, REC10-2, REG-2, REL-1, REL-1b, REL-2, RTR-1, SAV7-1, SAV7-2, SAV7-3, SAV7-3b, SAV7-4, SAV7-5, SAV7-6, SDK10-1,
+  SES8-1, SIM10-2, SIM10-3, SIM-EXP, SIM-LAT, STA9-1, STA9-1b, STA9-1c, STA9-2, STA9-3, STA9-4, STA9-5, STA9-6, STA10-1, STA10-2, STA10-3, STA10-4, STP-1,
+  TOP-1, TOP-1b, TOP-3, TOP-4, TOP-5, UNL-3, UNL-4, UNL-4b, UNL-5, UNL-5b, UNL-5c, UNL-9, UNL-10, UNL-12, UNL-13, UNL-15, UNL-16, UNL-17, UNL-20, UNL-24,
+  UNL-25b, UNL-27, UNL-28, UNL-29, UNL-29b, UNL-30, UNL-31, UNL-31b, UNL-32, UNL-32b, UNL-33, UNL-37, UNL-38, UNL-39, UNL-40, UNL-41, UNL-42, UNL-42b, UNL-45,
+  UNL-49, UNL-53, UPG-4b, WEB-1, WEB-2, WEB-3, WEB-4, WEB-5, WEB-6, WEB-6b, WEB-7, WEB-7b.
 
 ## All bugs
 
@@ -376,6 +376,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | fixed | An idle member got `unconfirmed` dead letters after its replay had ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter`, `TestOnlyTwoAnsweredProbesAfterTheLastAnswerConfirmAReplay` |
 | [LAS9-2b](bugs/bug-LAS9-2b-earlier-request-without-the-duplicate-flag.md) | open | A replay of retry requests without the DUP flag lasts until the next ping | `TestIdleMemberWhoseEarlierRequestLacksTheDuplicateFlagGetsNoDeadLetter` |
 | [LAS10-1](bugs/bug-LAS10-1-expired-retry-counts-as-a-success.md) | fixed | In an outage, an expired retry counted as a success, so valid messages became dead letters | `TestExpiredRetryIsNoSuccessInAnOutage` |
+| [LAS10-2](bugs/bug-LAS10-2-expired-retries-delay-a-member.md) | fixed | Expired retries limited a member with one call to 10 topics per second | `TestExpiredRetriesDelayNoSerialMember` |
 | [LAT10-1](bugs/bug-LAT10-1-frequent-connections-fake-a-puback.md) | fixed | A client that connected over 16 times per second still got a false PUBACK after two power cuts | `TestSessionThatOutrunsTheSkipGetsNoFalsePuback` |
 | [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LCC-1](bugs/bug-LCC-1-late-clean-start-leaves-a-session.md) | fixed | A late Clean Start left an empty session, which the client then resumed | `TestLateCleanStartLeavesNoSessionToResume` |

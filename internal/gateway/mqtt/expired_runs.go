@@ -88,7 +88,7 @@ func (o *outbox) extendExpiredRun(expired *delivery) {
 		run = &expiredRun{first: expired.origin, origins: map[wire.ShardID]origin{}, topic: string(expired.topic)}
 		run.firstSequence = sequence
 		o.expiredRuns.open[source] = run
-		o.scheduleExpiryNotice(run)
+		o.scheduleExpiryNotice(run, expiredRunDelay)
 	}
 	run.lastSequence = sequence
 	if _, found := run.origins[expired.cursorIndex]; !found {
@@ -101,15 +101,15 @@ func (o *outbox) extendExpiredRun(expired *delivery) {
 	}
 }
 
-func (o *outbox) scheduleExpiryNotice(run *expiredRun) {
-	o.client.server.schedule(expiredRunDelay, func() {
+func (o *outbox) scheduleExpiryNotice(run *expiredRun, delay time.Duration) {
+	o.client.server.schedule(delay, func() {
 		switch source := run.first.subscription; {
 		case o.client.IsClosed() || o.expiredRuns.findOpenRun(source) != run:
 		case source.isRemoved:
 			delete(o.expiredRuns.open, source)
 			o.scheduleRunResult(run, wire.GroupReturned)
 		case !o.sendExpiryNotice(run, nil, 0):
-			o.scheduleExpiryNotice(run)
+			o.scheduleExpiryNotice(run, expiredRunDelay)
 		}
 	})
 }

@@ -135,6 +135,10 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	case m.hasExpired:
 		m.RecordExpiredMessage(message.Topic)
 		if m.outbox.client.sendsPositions {
+			// A retry takes credit, which may leave none for a successor that would end its run.
+			if run := m.outbox.expiredRuns.findOpenRun(m.subscription); run != nil && message.Attempt > 1 {
+				m.outbox.scheduleExpiryNotice(run, 0)
+			}
 			return group.Withheld
 		}
 		return group.Expired

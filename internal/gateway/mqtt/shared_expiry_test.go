@@ -256,3 +256,33 @@ func TestExpiredRetryIsNoSuccessInAnOutage(t *testing.T) {
 	checkEqual(t, "the member has acknowledged a notice", noticeCount > 0, true)
 	checkEqual(t, "dead letters", getDeadLetters(), "[]")
 }
+
+// An expired retry takes the member's only call until its notice is acknowledged.
+func TestExpiredRetriesDelayNoSerialMember(t *testing.T) {
+	t.Parallel()
+	const topicCount = 200
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	driver := c.connect(1, "driver", withPositions)
+	worker := c.connect(0, "worker", withPositions, withUserProperties("group_concurrency", "1"))
+	worker.subscribe(carsGroupFilter)
+	handledCount := 0
+	worker.handlePacket = func(received packets.Packet) {
+		message, isMessage := received.(*packets.Publish)
+		switch {
+		case !isMessage || message.QoS == 0:
+		case len(message.Payload) == 0:
+			worker.requestRetry(message, " 2s")
+		default:
+			if string(message.Payload) == "valid" {
+				handledCount++
+			}
+			worker.send(&packets.Puback{PacketID: message.PacketID})
+		}
+	}
+	for index := range topicCount {
+		driver.publishExpiring(fmt.Sprint("cars/", index))
+		driver.publish(fmt.Sprint("cars/", index), "valid")
+	}
+	c.run(5 * time.Second)
+	checkEqual(t, "valid messages", handledCount, topicCount)
+}
