@@ -124,7 +124,7 @@ func TestSessionThatOutrunsTheSkipGetsNoFalsePuback(t *testing.T) {
 				c.publishFromFourSessions(observer, "second")
 			}
 			c.rollBackSessions(generation + wire.Generation(delay/time.Second))
-			acknowledgedCount, receivedCount := 0, 0
+			var acknowledgedCount, receivedCount int
 			for range 22 {
 				acknowledgedCount, receivedCount = c.attemptPublishesFromFourSessions(observer)
 				checkEqual(t, "received messages", receivedCount, acknowledgedCount)
