@@ -12,6 +12,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 const carsGroupFilter = "$share/g/cars/+"
@@ -284,5 +285,41 @@ func TestExpiredRetriesDelayNoSerialMember(t *testing.T) {
 		driver.publish(fmt.Sprint("cars/", index), "valid")
 	}
 	c.run(5 * time.Second)
+	checkEqual(t, "valid messages", handledCount, topicCount)
+}
+
+func TestExpiredInterruptedCallsDelayNoSerialMember(t *testing.T) {
+	t.Parallel()
+	const topicCount = 200
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	driver := c.connect(1, "driver", withPositions)
+	first := c.connect(0, "first", withUserProperties("group_concurrency", fmt.Sprint(topicCount)))
+	first.subscribe(carsGroupFilter)
+	for index := range topicCount {
+		driver.publishExpiring(fmt.Sprint("cars/", index))
+		driver.publish(fmt.Sprint("cars/", index), "valid")
+	}
+	c.run(2 * time.Second)
+	c.gateways[0].Call(c.gateways[0].engine.Groups.InterruptMembers)
+	c.run(time.Minute)
+	next := c.connect(1, "next", withPositions, withUserProperties("group_concurrency", "1"))
+	next.subscribe(carsGroupFilter)
+	handledCount := 0
+	acknowledge := func(received packets.Packet) {
+		if message, isMessage := received.(*packets.Publish); isMessage && message.QoS > 0 {
+			if string(message.Payload) == "valid" {
+				handledCount++
+			}
+			next.send(&packets.Puback{PacketID: message.PacketID})
+		}
+	}
+	next.handlePacket = acknowledge
+	for _, received := range next.received {
+		acknowledge(received)
+	}
+	c.run(5 * time.Second)
+	knownbug.Expect(t, "LAS10-3", handledCount < topicCount, "%d of %d valid messages arrive in 5 s",
+		handledCount, topicCount)
+	c.run(30 * time.Second)
 	checkEqual(t, "valid messages", handledCount, topicCount)
 }
