@@ -89,3 +89,4 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | A gateway that moves its clients closes a connection right after a PUBACK, and a prompt DISCONNECT does not cancel the will | The [manual](../docs/mqtt.md#wills) permits it: the gateway's close has ended the connection, and only a handled DISCONNECT cancels a will. The gateway reads on for 5 ms after that PUBACK. In a simulated drain, a DISCONNECT up to 4 ms after it cancelled the will, and from 6 ms on the close came first. On a longer round trip the two cross, as they can at any close |
 | After a SUBSCRIBE had raised the QoS, a session ended with an older state | One cause was [LED10-2](bugs/bug-LED10-2-subscribe-after-a-raised-qos.md). With its fix, 6 of 2,800 random sessions still did. In the four that were read, a resume repeated an unacknowledged QoS 1 message and then its QoS 2 successor, as MQTT-4.4.0-1 requires, and the client discarded only the second |
 | With host kills, a group's MQTT members handled two messages of a topic out of order | It recurred in 2 of 12 further runs, once each. Both times, the late message had an expiry of 1 s, and its member handled it just as it continued from a pause of 1 to 3 s. So it had probably waited in that member's socket while its topic moved, and the next member had found it expired. That is inferred, not traced in the logs |
+| Seed 2041134 of `TestSeeds` is not repaired within 3 minutes | The checker's timeout is too short for this seed: with a longer one, the preferred member leads 213 s after the faults, and all checks pass. Its links carry about 135 kB/s, so the workload's backlog takes 120 s, with six elections near its end ([K29](bugs/bug-K29-leaders-rotate-on-slow-links.md)). The preferred member, a held-back follower, is in sync after 153 s. Its catch-up saturates the link to a new leader, whose quarantine of it then lasts for the [documented](../docs/configuration.md) time, here 60 s. `waitUntilRepaired` counts the backlog's time, which `waitUntilComplete` excludes. The checker is unchanged, so the seed still fails |
