@@ -119,3 +119,10 @@ Three scripts that count as passed failed their first run:
 
 Two scripts of d4d5e483 were not run. `stress/large_broker_kill_delays_mqtt_clients.sh` needs 30 GB of memory, and the run had 12.
 `performance/wildcard_resume.sh` needs five consecutive CPUs. A copy that pins no node resumed its sessions in 0.1 s.
+
+## All three sets, with the seventh version's final code
+
+At 430499dd, 272 cases ran once, fourteen at a time on 13 CPUs of a busy machine, without controls. They are the scripts of the sections above, their further cases and the adapted copies.
+248 passed. 21 failed for the reasons above. `large_broker_kill_delays_mqtt_clients.sh` ran this time, and passed.
+
+Three more were incomplete in their setup on saturated CPUs, and passed alone: `start_without_a_host_overfills_brokers.sh` and `shutdown_doubles_topic_memory.sh`, whose fill had refusals, and `wills_wait_for_rolling_restart.py`, whose first connection was reset.

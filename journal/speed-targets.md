@@ -53,3 +53,22 @@ be5237e0 had changed the turns of long iterations, and was the suspect for both 
 
 Both builds meet the short overload's target in each quiet round, and each misses it in a noisy one. There, the overload probably lasts the 2 s that start the pacing; that metric was not recorded.
 The quiet rounds on 18 cores are near the 10 to 12 ms from which the target was set. Two of them cannot exclude a loss, so that row stays a miss.
+
+## The release
+
+Two further series alternated with 9bf675b9, each on a VM of its own with one run at a time. 34d9438d has the release's code and a new optimization profile. Every run was correct.
+
+| Figure | 9bf675b9 | b6654131 | 9bf675b9 | 34d9438d |
+|---|---|---|---|---|
+| Wait for the hypervisor per round, s | 63, 2.6, 11 | 10, 38, 5.5 | 7.1, 2.1, 2.7 | 2.7, 2.6, 2.8 |
+| `backend.toml` at 480,000/s on 6 cores, p99 in ms | 6.5, 5.4, 5.1 | 5.1, 4.3, 5.3 | 6.6, 4.0, 4.4 | 5.3, 3.9, 4.3 |
+| At 1,500,000/s on 18 cores | 13, 11, 13 | 13, 11, 15 | 15, 10, 10 | 14, 11, 15 |
+| Real phones at 0.004 per core: small topics | 7.2, 3.2, 6.4 | 4.3, 5.5, 4.4 | 9.7, 4.0, 4.7 | 4.5, 4.3, 4.1 |
+| Surge topics | 94, 91, 90 | 48, 106, 60 | 106, 105, 96 | 53, 49, 49 |
+| Their median second's p99 | 2.9, 2.3, 2.8 | 3.6, 3.6, 3.0 | 2.9, 2.4, 2.6 | 3.7, 3.4, 3.3 |
+| A gateway's µs per reconnect | 700, 667, 667 | 628, 623, 615 | 675, 662, 653 | 603, 629, 655 |
+| The phones' pause, s: idle | 3.0, 3.6, 3.7 | 3.2, 2.7, 2.9 | 3.1, 2.8, 2.7 | 3.3, 3.4, 3.5 |
+| The same with traffic | 5.4, 5.1, 5.9 | 4.9, 5.2, 5.5 | 5.5, 5.3, 5.7 | 4.8, 4.8, 5.3 |
+
+`backend.toml` is as fast as before, within its noise. The phones' worst seconds are better, and their ordinary ones about a quarter slower. 0.004 per core passed in two of these six runs, so it is the edge of the capacity.
+The idle pause was shorter than the release's in eef5df98's series and b6654131's, and longer in all three runs of the last one. That was not traced, so no gain is claimed for it.
