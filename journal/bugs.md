@@ -684,6 +684,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SES-14](bugs/bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
 | [SIM10-2](bugs/bug-SIM10-2-empty-archive-delays-readers.md) | fixed | An archive without messages delays readers for a window | `TestArchiveWithoutMessagesDelaysNoReaderOfADeadSurvivor` |
 | [SIM10-3](bugs/bug-SIM10-3-late-holders-overfill-other-brokers.md) | fixed | A re-creation overfills other brokers while the late holders of its files connect | `TestRecreationOverfillsNoBrokerWhileLateHoldersLink`, `TestLateHoldersThatNeverLinkBlockNoRecreation` |
+| [SIM10-4](bugs/bug-SIM10-4-paused-mqtt-member-makes-dead-letters.md) | open | A paused MQTT member's crash makes dead letters of valid messages under a short retention | `TestCrashOfAPausedMemberMakesNoDeadLetter` |
 | [SIM-1](bugs/bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
 | [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) | fixed | Under clock skew, a repeated QoS 1 delivery lacked the DUP flag | `TestRepetitionHasTheDUPFlagWithAPublishersClockAhead` |

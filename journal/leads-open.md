@@ -90,3 +90,4 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | After a SUBSCRIBE had raised the QoS, a session ended with an older state | One cause was [LED10-2](bugs/bug-LED10-2-subscribe-after-a-raised-qos.md). With its fix, 6 of 2,800 random sessions still did. In the four that were read, a resume repeated an unacknowledged QoS 1 message and then its QoS 2 successor, as MQTT-4.4.0-1 requires, and the client discarded only the second |
 | With host kills, a group's MQTT members handled two messages of a topic out of order | It recurred in 2 of 12 further runs, once each. Both times, the late message had an expiry of 1 s, and its member handled it just as it continued from a pause of 1 to 3 s. So it had probably waited in that member's socket while its topic moved, and the next member had found it expired. That is inferred, not traced in the logs |
 | Seed 2041134 of `TestSeeds` is not repaired within 3 minutes | The checker's timeout is too short for this seed: with a longer one, the preferred member leads 213 s after the faults, and all checks pass. Its links carry about 135 kB/s, so the workload's backlog takes 120 s, with six elections near its end ([K29](bugs/bug-K29-leaders-rotate-on-slow-links.md)). The preferred member, a held-back follower, is in sync after 153 s. Its catch-up saturates the link to a new leader, whose quarantine of it then lasts for the [documented](../docs/configuration.md) time, here 60 s. `waitUntilRepaired` counts the backlog's time, which `waitUntilComplete` excludes. The checker is unchanged, so the seed still fails |
+| Seed 22186 of `TestGroupsWithMQTTMembersUnderFaults` delivers a message before its predecessor is handled | The checker is wrong. The predecessor's member was killed, and it was stored as a dead letter 0.08 s before its expiry, as the manual says. That gateway's wall clock was 17.5 hours behind, and `wasSavedFromExpiry` takes the time from the letter's `GivenUpUnixMicro`, so it found the letter too early. The checker is unchanged, so the seed still fails |
