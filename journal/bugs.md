@@ -193,6 +193,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [FIE-6](bugs/bug-FIE-6-reloaded-balancer-misses-silent-hosts.md) | fixed | After a reload of HAProxy, a silent host's connections stay open | `TestReloadedBalancerClosesTheConnectionsOfASilentHost` |
 | [FIE-7](bugs/bug-FIE-7-full-disks-look-like-a-network-fault.md) | fixed | Full disks at a start were reported as a network fault | `TestStatusNamesTheDisksThatFailAtAStartOfAllVoters` |
 | [FIE-8](bugs/bug-FIE-8-http-preconditions-and-expiry.md) | fixed | HTTP reads refused preconditions, and a key hid another expiry | `TestKeyCoversTheExpiryUnlessItPrecedesTheUpgrade` |
+| [FIN10-1](bugs/bug-FIN10-1-restored-archive-omits-expired-state.md) | open | The archive of a restored broker omits the expired state of a latest-only filter | `TestLatestOnlyFilterHasExpiredStateAfterOneBrokerIsRestored` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
