@@ -63,6 +63,14 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | `TestGoodputReturnsAfterAFaultAtAHighLoad` | 1 of 84, with `-first-scenario-seed 74`: 851 of 1,000 publishes/s after one of six hosts at 90% was starved. Not traced |
 | `TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork` | 6 of seeds 1 to 32 at 1978922a, and 4 at bd582c56. Not traced |
 
+`TestFilterSweepsUnderFaults` failed 9 of the seeds 20000 to 22999 at 430499dd:
+
+| Seeds | Failure |
+|---|---|
+| 20376, 21689, 21837 | A filter "missed" a message, but none is lost: with a longer timeout, everything arrives after 4 to 7.5 minutes, and the seeds pass. Their links have a window of 2 KiB. Why the catch-up makes only about one message per second is not traced |
+| 20255, 20415, 21695, 22575 | A dead member is not replaced within 3 minutes. In 20255, five new brokers got no replica. All four have a runaway client and brokers of 12 MiB, a limit that is meant for 16 shards, and the test has one. So probably no broker has room. Not traced; 20415 retains only 116 kB of messages |
+| 21865, 22618 | A live member has not caught up after 3 minutes. 22618 has the saturated slow links of K29, and still acknowledges its backlog. 21865 lacks 15 of 24 MB. Not traced |
+
 ## Traced without a find
 
 | Lead | Result |
