@@ -64,3 +64,55 @@ Both runs of 5894a9d3 also had PAU-14, and one had K44. SDK clients outside grou
 ## Not checked
 
 Slow machines, clocks, disks, a loss beyond f with running survivors, purges, full memory, tokens, TLS, WebSocket, stock MQTT libraries, the load balancer, and the latency at the target load.
+
+## The check of the seventh version
+
+It ran after the last change of the code, 34d9438d. Later commits change only tests and documents. **The record and the seeds each found a new bug, which is open.**
+
+### The record
+
+A model that wrote none of the code ran another one's checker: about 200 SDK, MQTT, HTTP and group clients in twelve scenarios, of which six used TLS and tokens. The faults were kills, power losses, pauses, partitions,
+starved hosts, full memory, old and damaged disks, shutdowns and kills of everything. The CPUs were saturated at times. All 78 planted violations were detected.
+
+| | f = 1 | f = 2 |
+|---|---|---|
+| Minutes with faults, in sum | 31.6 | 31.7 |
+| Faults; shutdowns; losses beyond f | 182; 26; 40 | 182; 29; 38 |
+| Acknowledged publishes; deliveries | 503,020; 12.4 million | 491,332; 13.0 million |
+| Longest pause after a single fault, s: SDK; groups; MQTT | 1.5; 1.5; 1.7 | 1.3; 1.2; 1.3 |
+| The same for HTTP, with its clients' timeouts on silent hosts | 2.0 | 4.2 |
+
+The brokers lost no acknowledged message within f or at a shutdown. These findings are new:
+
+| Finding | Runs | State |
+|---|---|---|
+| FIN10-1: after one host has restarted from an earlier copy of its directory, returning latest-only filters keep missing or stale state without a notice | Once, and then 4 of 4 repetitions, against 0 of 9 controls | Open |
+| An SDK member's gateway was cut off just after another host's kill, and other members repeated 8 of its messages. Its 1.5 s probably ended just as it reconnected | Once, on saturated CPUs | Not reproduced |
+| A message with an expiry of 2 s was dropped at least 0.25 s early. Its publisher had just reconnected, and its estimate of the gateway's clock probably lagged | Once, on saturated CPUs | Not reproduced |
+| Beyond f, a session that is about to end reused packet identifiers, so QoS 2 clients skipped new messages until then | 71 and 36 cases | Not traced, and not in the manual |
+| Beyond f, an `expired` notice followed later messages | 24 cases at f = 2 | Not traced |
+
+The other rules that fired were attributed from samples: to RTY-3b, UNL-14 and CLI9-7b, to documented behavior, most of it beyond f, and in one case to the checker.
+The checker excuses most rules on state after a loss beyond f and every dead letter of a batch group, and judges no pause after faults of two hosts.
+It has no wrong clocks, slow or full disks, overload, `group seek`, stock MQTT libraries or load balancer.
+
+### The upgrade
+
+Another tester's eleven checks all passed. A loaded cluster of 9bf675b9 was upgraded, rolled back, upgraded and finalized, with faults while it was mixed, under clients with that version's SDK.
+Its backups opened whole, also with the archives of an earlier shutdown and with a dead host, and its examples compile with the new SDK.
+An earlier run had lost messages after a rollback. That was DUR-1 of 9bf675b9, which the changelog's third step now avoids.
+
+### The rest
+
+| Check | Result |
+|---|---|
+| `TestSeeds`, 100,000 seeds from 2,000,001 | 41 million acknowledged publishes and 4.2 million faults. No loss or wrong answer. **One seed failed:** its leadership returned to the preferred member after 213 s, against a limit of 3 minutes |
+| MQTT: 22,000 seeds; shutdowns and faulty disks: 9,000; further ones with slow disks, conditional writers and latest-only topics | None failed |
+| Groups: 6,000 seeds | **Four failed.** Three are SIM10-4, which is open, and one is the checker's fault |
+| Filters: 3,000 seeds of each of three tests | **Nine of `TestFilterSweepsUnderFaults` failed.** In six, a repair did not end within 3 minutes, and in three the messages took 4 to 7.5 minutes. [They are not traced](leads-open.md) |
+| The scripts of earlier reports | [272 cases](release-scripts.md#all-three-sets-with-the-seventh-versions-final-code), without a regression |
+| The speed | [As fast as 9bf675b9](speed-targets.md#the-release) on `backend.toml`; better and worse figures for phones |
+| An empty home directory and empty caches, on the same machine | The README's demo passed after a build from an archive, and after `go install` from a local Git URL. `make test` passed in CI |
+| The manual and the changed tests | A model that wrote neither read them at 68abee26. It corrected five sentences, restored two control cases, and found no fix that is half enabled. Three promises had narrowed without an open bug, which the changelog now lists |
+
+That reader found three more narrowings, which remain: a full broker gives no position for an unknown topic's history, a gateway's crash can repeat Session Present = 0 for a session without subscriptions, and UNL-20's needless gap remains across a shutdown.
