@@ -12,7 +12,7 @@ An unmet one is a speed target that only a benchmark shows.
   LIM-3c, LIM-8, MOB-4c, MQT9-3b, MQT9-7c, PAU-2, PAU-4, PAU-5, REC10-2b, SAT-1, UNL-21, UNL-25c, UNL-31c, UNL-43, UNL-46, UNL-47, WPA-1b, WPA-1c, WPA-3.
 - **No fix is possible, by the argument in the file (21):** ADM-2c, ADM-3d, CLI9-9b, CLI10-1, HOS9-3b, K1b, K3, K9f, K26b, K42, LAS9-2b, MOB-4b, MQT7-2c,
   PAH-1b, PAH-2, PHO-7b, PHO-14, RTY-3b, UNL-14, UNL-40b, YCO-3c.
-- **Not reached: what remains had no real attempt (8):** API-10b, GRP7-6d, HOS9-2b, HOS9-3c, LAS10-3, MOB-6b, PAU-15b, UNL-34.
+- **Not reached: what remains had no real attempt (10):** API-10b, FIN10-1, GRP7-6d, HOS9-2b, HOS9-3c, LAS10-3, MOB-6b, PAU-15b, SIM10-4, UNL-34.
 - **Fixed, including bugs that other fixes had caused (282):** ADM-14b, ADO-3, ADO-5, API-1, API-2, API-4b, API-5, API-7, API-9, API-14, API-15, ARC7-1, ARC7-2,
   ARC7-3, ARC7-4, ARC7-5, CLI7-1, CLI7-2, CLI7-2b, CLI7-3, CLI7-4, CLI7-5, CLI9-1, CLI9-3, CLI9-4, CLI9-5, CLI9-6, CLI9-7, CLI9-8, CLI9-9, COG-1, COG-2, COG-3,
   COG-4, COG-5, COG-6, COG-7, COG-8, COG-9, COG-9b, COG-9c, COG-10, COG-11, COG-12, DSN-1, DSN-1c, DSN-1d, DSN-2, DSN-3, DSN-3b, DSN-4, DSN-L4, DSN-P1, DUR-1,
